@@ -32,7 +32,7 @@ func (t *taskRun) startFetch(a args) {
 			return errors.New("the response is a redirect")
 		}
 	}
-	t.startOperation(id, func() (any, error) {
+	t.startOperation(id, len(content), func() (any, error) {
 		request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(content))
 		if err != nil {
 			return nil, err
@@ -51,7 +51,7 @@ func (t *taskRun) startFetch(a args) {
 // readResponse takes the IDs of an operation and a response. The result is the next bytes, or nil at the end.
 func (t *taskRun) readResponse(a args) {
 	id, body := a.GetInt(0), t.responses[a.GetInt(1)]
-	t.startOperation(id, func() (any, error) {
+	t.startOperation(id, responseChunkSize, func() (any, error) {
 		if body == nil {
 			return nil, errors.New("the response was canceled, or belongs to another task")
 		}

@@ -32,6 +32,12 @@ func (m *room) runTurn(object *roomd.Object, work func(*runtime) error) (err err
 	if m.depth > 0 {
 		return work(m.lease.GetRuntime())
 	}
+	var root roomd.Object
+	if !m.isStatic {
+		if root, err = findRoot(*object); err != nil { // work may delete object.
+			return err
+		}
+	}
 	lease, err := m.program.rooms.Acquire(m.lease)
 	if err != nil {
 		return err
@@ -54,17 +60,16 @@ func (m *room) runTurn(object *roomd.Object, work func(*runtime) error) (err err
 	if err != nil || m.isStatic {
 		return m.program.convertError(err)
 	}
-	return m.finishTurn(*object)
+	return m.finishTurn(root)
 }
 
-// finishTurn has nothing to do if the turn has deleted or aborted object.
-func (m *room) finishTurn(object roomd.Object) error {
+// finishTurn has nothing to do if the turn has deleted or aborted root.
+func (m *room) finishTurn(root roomd.Object) (err error) {
 	hasGrown := max(m.memorySize-m.reportedMemorySize, m.reportedMemorySize-m.memorySize) >= memoryReportStep
 	if !hasGrown && !m.timers.needsUpdate {
 		return nil
 	}
-	root, err := findRoot(object)
-	if err == nil && hasGrown {
+	if hasGrown {
 		m.reportedMemorySize = m.memorySize
 		err = root.SetMemorySize(m.memorySize)
 	}

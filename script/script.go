@@ -31,7 +31,7 @@ const (
 type Options struct {
 	// TurnTimeout bounds the JavaScript of one turn. Keep it below the host's --turn-timeout, which isolates the room.
 	TurnTimeout time.Duration
-	// MaxTurnMemory is how many bytes one turn may add to its runtime's heap.
+	// MaxTurnMemory is how many bytes one turn, or one whole task, may add to its runtime's heap.
 	MaxTurnMemory int
 }
 

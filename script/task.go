@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/mabrook-studio/roomd"
@@ -26,8 +27,10 @@ type taskRun struct {
 	timers timerSet
 	// operationCount is the number of completions that JavaScript awaits.
 	operationCount int
-	completions    chan completion
-	responses      map[int]*responseBody
+	// operationSize sums the data that those operations hold outside the heap. None starts while it exceeds maxOperationSize.
+	operationSize, maxOperationSize int
+	completions                     chan completion
+	responses                       map[int]*responseBody
 	// lastEmit is closed when the latest emit has returned, so that emits without an await keep their order.
 	lastEmit chan struct{}
 
@@ -36,9 +39,9 @@ type taskRun struct {
 }
 
 type completion struct {
-	id     int
-	result any
-	err    error
+	id, size int
+	result   any
+	err      error
 }
 
 func (c *class) runTask(ctx context.Context, name string, task roomd.Task) (output []byte, err error) {
@@ -54,9 +57,9 @@ func (c *class) runTask(ctx context.Context, name string, task roomd.Task) (outp
 	operationContext, cancel := context.WithCancel(ctx)
 	r.task = &taskRun{
 		Task: task, ctx: operationContext, completions: make(chan completion),
-		responses: map[int]*responseBody{},
+		responses: map[int]*responseBody{}, maxOperationSize: c.limits.MaxGrowth,
 	}
-	err = r.task.runLoop(r, c.index, name)
+	r.vm.ShareHeapLimit(func() { err = r.task.runLoop(r, c.index, name) })
 	output, r.task = r.task.output, nil
 	cancel()
 	c.releaseTaskRuntime(r, stopInterrupt())
@@ -85,6 +88,7 @@ func (t *taskRun) runLoop(r *runtime, classIndex int, name string) error {
 			return t.ctx.Err()
 		case c := <-t.completions:
 			t.operationCount--
+			t.operationSize -= c.size
 			_, err = r.vm.Call("settleOperation", c.id, c.result, describeError(c.err))
 		case <-time.After(time.Until(t.timers.findNextTime(time.Now()))):
 			for _, id := range t.timers.listDueTimers(time.Now()) {
@@ -100,13 +104,14 @@ func (t *taskRun) runLoop(r *runtime, classIndex int, name string) error {
 	return err
 }
 
-// startOperation runs work, and passes its outcome to the promise with that ID.
-func (t *taskRun) startOperation(id int, work func() (any, error)) {
+// startOperation runs work, and passes its outcome to the promise with that ID. size is that of the data which work holds.
+func (t *taskRun) startOperation(id, size int, work func() (any, error)) {
 	t.operationCount++
+	t.operationSize += size
 	go func() {
 		result, err := work()
 		select {
-		case t.completions <- completion{id, result, err}:
+		case t.completions <- completion{id, size, result, err}:
 		case <-t.ctx.Done():
 		}
 	}()
@@ -115,7 +120,7 @@ func (t *taskRun) startOperation(id int, work func() (any, error)) {
 func (t *taskRun) startEmit(id int, data []byte) {
 	previous, finished := t.lastEmit, make(chan struct{})
 	t.lastEmit = finished
-	t.startOperation(id, func() (any, error) {
+	t.startOperation(id, len(data), func() (any, error) {
 		defer close(finished)
 		if previous != nil {
 			<-previous
@@ -136,6 +141,9 @@ func (r *runtime) listTaskFunctions() map[string]quickjs.Function {
 		functions[name] = func(a args) (any, error) {
 			if r.task == nil {
 				return nil, errNotInTask
+			}
+			if t := r.task; t.operationSize > t.maxOperationSize && (name == "emit" || name == "startFetch") {
+				return nil, fmt.Errorf("%w of %d MiB for unfinished calls of emit and fetch; await them", quickjs.ErrOutOfMemory, t.maxOperationSize>>20)
 			}
 			run(r.task, a)
 			return nil, nil //nolint:nilnil // nil is undefined.

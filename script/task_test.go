@@ -62,6 +62,41 @@ func TestTasks(t *testing.T) {
 	require.Equal(t, []string{"TaskInterrupted"}, client.ReceiveText())
 }
 
+func TestMemoryLimitAppliesToAWholeTask(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = w.Write(make([]byte, 32<<20))
+	}))
+	defer server.Close()
+	_, types := loadProgram(t, `export default { room: class {`+taskRunner+`} };`, Options{MaxTurnMemory: 4 << 20})
+	room := roomtest.New(t, types[0])
+	client := room.Connect()
+	for _, test := range []struct{ source, expected string }{
+		{`const kept = []; while (kept.length < 32) { kept.push(new Uint8Array(1 << 20)); await new Promise(setTimeout); }`, "memory limit"},
+		{`const kept = []; for await (const chunk of (await fetch(url)).body) kept.push(chunk);`, "memory limit"},
+		{`const data = new Uint8Array(1 << 17); for (let i = 0; i < 256; i++) task.emit(data);`, "memory limit"},
+		{`const body = new Uint8Array(1 << 20); for (let i = 0; i < 32; i++) fetch(url, { method: "POST", body });`, "memory limit"},
+		{`let size = 0; for await (const chunk of (await fetch(url)).body) size += chunk.length; return String(size)`, "33554432"},
+		{`const data = new Uint8Array(1 << 17); for (let i = 0; i < 64; i++) await task.emit(data); return "emitted"`, "emitted"},
+	} {
+		client.SendText(fmt.Sprintf("const url = %q; %s", server.URL, test.source))
+		room.RunTasks()
+		frames := client.ReceiveText()
+		require.Contains(t, frames[len(frames)-1], test.expected, test.source)
+	}
+}
+
+// Tasks of all rooms reuse runtimes, so a module variable can keep the code of an ended task reachable.
+func TestEndedTaskCannotAffectALaterTask(t *testing.T) {
+	roomType := loadClass(t, taskRunner)
+	first, second := roomtest.New(t, roomType), roomtest.New(t, roomType)
+	first.Connect().SendText(`globalThis.ended = task; await new Promise((r) => globalThis.resume = r); return "first"`)
+	first.RunTasks()
+	client := second.Connect()
+	client.SendText(`resume(); await ended.emit("first").catch(() => task.emit("refused")); return "second"`)
+	second.RunTasks()
+	require.Equal(t, []string{"output refused", "second"}, client.ReceiveText())
+}
+
 func TestCanceledTaskStopsComputing(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	go cancel()

@@ -6,7 +6,7 @@ import { console } from "./globals/console.js";
 import { forgetTimers, runTimer } from "./globals/timers.js";
 import { createError, native, type ErrorFields, type Handle } from "./native.js";
 import { instances, ObjectHandle, SocketHandle } from "./objects.js";
-import { forgetOperations, runOperation, settleOperation } from "./operations.js";
+import { allocateId, forgetOperations, runOperation, settleOperation } from "./operations.js";
 import { createRequest, getResponseFields, type RequestFields } from "./request.js";
 import { createStep } from "./step.js";
 import { describeTypes, registerTypes, registrations } from "./types.js";
@@ -30,6 +30,9 @@ function requireModule(name: string) {
   if (name === "@roomd/server") return server;
   throw new Error(`cannot load the module "${name}" at run time; import it instead`);
 }
+
+/** Identifies the task that has this runtime. A module variable can resume the code of an earlier one, which may be another room's. */
+let latestRunId = 0;
 
 Object.assign(native, {
   describeTypes,
@@ -96,9 +99,16 @@ Object.assign(native, {
 
   /** A rejection is unhandled, which fails the Go call in which it occurs, and so the task. */
   runTask(index: number, name: string, id: number, roomType: string, roomId: string, epoch: number, input: Uint8Array) {
-    const emit = (data: server.Data) => runOperation<void>((operation) => native.emit(operation, data));
+    const runId = (latestRunId = allocateId());
+    const emit = (data: server.Data) =>
+      runOperation<void>((operation) => {
+        if (runId !== latestRunId) throw new Error(`emit was called after the end of task ${id}`);
+        native.emit(operation, data);
+      });
     const task = addText({ id, roomType, roomId, epoch, input, emit }, "inputText", input);
-    void Promise.resolve(getType(index).tasks![name]!(task)).then((output) => native.finishTask(output ?? ""));
+    void Promise.resolve(getType(index).tasks![name]!(task)).then((output) => {
+      if (runId === latestRunId) native.finishTask(output ?? "");
+    });
   },
 
   migrate: (index: number, object: Handle, fromSchema: number) => ignoreResult(getType(index).migrate!(new ObjectHandle(object), fromSchema)),

@@ -92,7 +92,7 @@ func (vm *VM) convertException(thrown value) error {
 func (vm *VM) checkHeap(hasAllocationFailed bool) {
 	isFull := vm.heapLimit > 0 && vm.GetHeapSize() > vm.heapLimit-vm.limits.MaxGrowth/100
 	if vm.failure == nil && (isFull || hasAllocationFailed) {
-		vm.failure = fmt.Errorf("%w of %d MiB per turn", ErrOutOfMemory, vm.limits.MaxGrowth>>20)
+		vm.failure = fmt.Errorf("%w of %d MiB per turn or task", ErrOutOfMemory, vm.limits.MaxGrowth>>20)
 	}
 }
 

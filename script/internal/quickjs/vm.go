@@ -62,6 +62,8 @@ type VM struct {
 	// computeTime is what counts towards the timeout, up to checkTime.
 	computeTime, checkTime time.Duration
 	heapLimit              int
+	// isHeapLimitShared keeps a call from renewing heapLimit.
+	isHeapLimitShared bool
 	// failure, once set, ends every call. JavaScript cannot catch it, and may have left its state half changed.
 	failure error
 	// thrownErrors has the errors of Go functions in the outermost call. An exception names its element.
@@ -220,14 +222,29 @@ func (vm *VM) Call(name string, args ...any) (any, error) {
 	})
 }
 
+// ShareHeapLimit applies [Limits.MaxGrowth] to the sum of all calls that run makes, instead of to each.
+func (vm *VM) ShareHeapLimit(run func()) {
+	vm.renewHeapLimit()
+	vm.isHeapLimitShared = true
+	run()
+	vm.isHeapLimitShared = false
+}
+
+func (vm *VM) renewHeapLimit() {
+	vm.heapLimit = vm.GetHeapSize() + vm.limits.MaxGrowth
+	lib.XJS_SetMemoryLimit(vm.tls, vm.runtime, lib.Tsize_t(vm.heapLimit))
+}
+
 func (vm *VM) evaluate(run func() value) (output any, err error) {
 	if vm.failure != nil {
 		return nil, vm.failure
 	}
 	isOutermost := vm.depth == 0
 	if isOutermost {
-		vm.computeTime, vm.checkTime, vm.heapLimit = 0, ReadClock(), vm.GetHeapSize()+vm.limits.MaxGrowth
-		lib.XJS_SetMemoryLimit(vm.tls, vm.runtime, lib.Tsize_t(vm.heapLimit))
+		vm.computeTime, vm.checkTime = 0, ReadClock()
+		if !vm.isHeapLimitShared {
+			vm.renewHeapLimit()
+		}
 	}
 	vm.depth++
 	result := run()
