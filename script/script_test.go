@@ -257,6 +257,20 @@ func TestBundleOfABundleKeepsItsSourcePositions(t *testing.T) {
 	require.Contains(t, fmt.Sprint(room.TakeFailures()), "(rooms.ts:3:")
 }
 
+func TestBroadcastToNeverWidensItsRecipients(t *testing.T) {
+	room := roomtest.New(t, loadClass(t, evaluator))
+	client, other := room.Connect(), room.Connect()
+	requireValues(t, client,
+		`room.broadcastTo({ tags: [] }, "private")`, `undefined`,
+		`try { room.broadcastTo({ tag: "a" }, "private") } catch (e) { e.name }`, `"TypeError"`,
+		`try { room.broadcastTo(["a"], "private") } catch (e) { e.name }`, `"TypeError"`,
+		`try { room.broadcastTo([], "private") } catch (e) { e.name }`, `"TypeError"`,
+		`try { room.broadcastTo("a", "private") } catch (e) { e.name }`, `"TypeError"`,
+		`try { room.broadcastTo(socket, "private") } catch (e) { e.name }`, `"TypeError"`,
+		`room.broadcastTo({ except: socket }, "public")`, `undefined`)
+	require.Equal(t, []string{"public"}, other.ReceiveText())
+}
+
 func TestTimersRunAsTurns(t *testing.T) {
 	room := roomtest.New(t, loadClass(t, evaluator))
 	client := room.Connect()

@@ -122,7 +122,13 @@ export class ObjectHandle implements RoomObject {
     native.broadcast(this.#handle, frame, SocketHandle.getHandle(except));
   }
 
-  broadcastTo({ tags, except }: Recipients, frame: Data) {
+  /** A misspelled field, or an empty list in Go, would select every socket. */
+  broadcastTo(recipients: Recipients, frame: Data) {
+    if (recipients?.constructor !== Object || Object.keys(recipients).some((key) => key !== "tags" && key !== "except")) {
+      throw new TypeError("broadcastTo expects an object with some of the fields tags, except");
+    }
+    const { tags, except } = recipients;
+    if (tags?.length === 0) return;
     native.broadcast(this.#handle, frame, except && SocketHandle.getHandle(except), tags);
   }
 

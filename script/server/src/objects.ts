@@ -79,7 +79,7 @@ export interface Socket {
 
 /** Narrows a broadcast. */
 export interface Recipients {
-  /** Selects the sockets that have at least one of these tags. */
+  /** Selects the sockets that have at least one of these tags, so an empty list selects none. */
   tags?: readonly string[];
   except?: Socket;
 }
