@@ -113,7 +113,8 @@ func (c *devCommand) watchDevScript(ctx context.Context, cluster *devcluster.Clu
 	if c.script.path == "" {
 		return func() {}, nil
 	}
-	deployment := devcluster.Deployment{}
+	// A host fails to drain if the new script lacks the type or the schema of one of its rooms.
+	deployment := devcluster.Deployment{OnFailedExit: func(err error) { fmt.Fprintf(c.ErrOrStderr(), "%v\n", err) }}
 	if c.config.HostCount == 1 {
 		deployment.SpareCount = 1
 	}

@@ -18,6 +18,9 @@ type Deployment struct {
 	SpareCount int
 	// Parallelism is the number of hosts that are replaced at a time.
 	Parallelism int
+	// OnFailedExit, unless nil, gets the error of an old process whose exit status is not zero, and the deploy continues.
+	// Otherwise that host stays down, and the deploy fails.
+	OnFailedExit func(error)
 }
 
 // DeployHosts replaces the process of every host, each after it has drained.
@@ -46,14 +49,19 @@ func (c *Cluster) DeployHosts(ctx context.Context, deployment Deployment) error 
 	replacements.SetLimit(parallelism)
 	for index, host := range hosts {
 		replacements.Go(func() error {
-			switch {
-			case ctx.Err() != nil:
+			if ctx.Err() != nil {
 				return context.Cause(ctx) // After a failure, the remaining hosts keep serving.
-			case index >= len(hosts)-deployment.SpareCount:
-				return c.RemoveNode(ctx, host.ID)
-			default:
-				return c.RestartNode(ctx, host.ID, deployment.Binary)
 			}
+			if err := c.StopNode(ctx, host.ID); err != nil {
+				if deployment.OnFailedExit == nil || ctx.Err() != nil {
+					return err
+				}
+				deployment.OnFailedExit(err)
+			}
+			if index >= len(hosts)-deployment.SpareCount {
+				return c.removeStoppedNode(host.ID)
+			}
+			return c.StartNode(ctx, host.ID, deployment.Binary)
 		})
 	}
 	return replacements.Wait()

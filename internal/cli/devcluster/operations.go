@@ -168,6 +168,10 @@ func (c *Cluster) RemoveNode(ctx context.Context, id string) error {
 	if err := c.StopNode(ctx, id); err != nil {
 		return err
 	}
+	return c.removeStoppedNode(id)
+}
+
+func (c *Cluster) removeStoppedNode(id string) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.removeMember(id)

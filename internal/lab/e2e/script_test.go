@@ -61,3 +61,35 @@ func TestDevDeploysEachVersionOfAScriptThatLoads(t *testing.T) {
 	runAdmin("isolate", "counter/a")
 	requireCount("31")
 }
+
+// The last host with the previous type cannot hand over that type's room, so it exits with status 1.
+func TestDevDeploysAScriptThatRenamesAType(t *testing.T) {
+	t.Parallel()
+	fixture, path := newDevFixture(t), filepath.Join(t.TempDir(), "rooms.ts")
+	saveScript := func(typeName string) {
+		source := fmt.Sprintf(`export default { %s: class { onOpen(room, socket) { socket.send(room.typeName); } } };`, typeName)
+		require.NoError(t, os.WriteFile(path, []byte(source), 0o600))
+	}
+	requireRoom := func(typeName string) {
+		url := fixture.readManifest().ListGatewayURLs()[0] + "/rooms/" + typeName + "/a"
+		socket, _, err := websocket.Dial(newContext(t), url, nil) //nolint:bodyclose // The socket owns it.
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = socket.CloseNow() })
+		_, frame, err := socket.Read(newContext(t))
+		require.NoError(t, err)
+		require.Equal(t, typeName, string(frame))
+	}
+	saveScript("before")
+	flags := []string{"--script", path, "--host-flag=--shutdown-timeout=1s"}
+	dev := startProcess(t, filepath.Join(t.TempDir(), "dev.log"), slices.Concat([]string{binaryPath}, fixture.buildArgs(), flags)...)
+	dev.waitForOutput("/rooms/before/demo")
+	requireRoom("before")
+
+	saveScript("after")
+	dev.waitForOutput("Deployed")
+	requireRoom("after")
+	for _, host := range fixture.readManifest().ListNodes(protocol.RoleHost) {
+		_, err := getMonitoringPage(host, "/metrics")
+		require.NoError(t, err, host.ID)
+	}
+}
