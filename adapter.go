@@ -66,6 +66,11 @@ func (t *Type) toEngine() *engine.Type {
 			return engine.Frame(frame), err
 		}
 	}
+	if t.OnToken != nil {
+		result.OnToken = func(object engine.Object, socket engine.Socket, request *engine.Request) error {
+			return t.OnToken(Object(object), Socket(socket), (*Request)(request))
+		}
+	}
 	if t.HasDeletedData != nil {
 		result.HasDeletedData = func(entries []engine.Entry) (bool, error) {
 			return t.HasDeletedData(convertSlice(entries, func(entry engine.Entry) Entry { return Entry(entry) }))

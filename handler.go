@@ -40,6 +40,7 @@ type Handler interface {
 	// ancestor of the addressed child, from the root down, and name is the next
 	// element of PATH. It may create that child. An error refuses the socket as it
 	// does in OnOpen. Only the addressed child receives the socket's other events.
+	// It also runs before that child's [Type.OnToken].
 	OnChildOpen(object Object, name string, request *Request) error
 
 	// OnRequest handles an HTTP request for /rooms/TYPE/ID or a path below it. It

@@ -56,6 +56,15 @@ type Type struct {
 	// even if [Handler.OnClose] is postponed. It can run more than once for a socket, but each recipient gets one frame. It may be nil.
 	Departure func(last Frame) (Frame, error)
 
+	// OnToken runs when a client replaces the token of an open socket, in order with its frames. request is the socket's
+	// upgrade request with the new Claims, which the gateway has verified, and the same Subject. An error closes the socket
+	// as it does in [Handler.OnFrame]. Use [GetInstance] to reach the object's instance.
+	// For a child's socket, [Handler.OnChildOpen] of each ancestor runs first, as for a new socket.
+	//
+	// If it is nil, a token whose claims differ in more than "exp", "nbf", "iat" and "jti" closes the socket with
+	// [CloseTryAgainLater], so that the client reconnects and [Handler.OnOpen] gets them.
+	OnToken func(object Object, socket Socket, request *Request) error
+
 	// OpenSendsSnapshot declares that the frames which [Handler.OnOpen] sends to its socket make all earlier
 	// broadcasts obsolete, as a copy of the current state does. A socket that joins a busy room then stays
 	// open if the host fails. Leave it unset if a client needs every broadcast, as in a message queue.

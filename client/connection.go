@@ -91,7 +91,11 @@ func (c *connection) serve(socketContext context.Context) (*connection, error) {
 	s.cursor = subprotocol.NewCursor(c.welcome)
 	var goroutines sync.WaitGroup
 	pings := make(chan struct{}, 1)
-	goroutines.Go(func() { c.writeMessages(pings) })
+	tokenMessages := make(chan []byte, 1)
+	if c.welcome.RefreshesToken && s.options.GetToken != nil {
+		goroutines.Go(func() { c.fetchTokens(tokenMessages) })
+	}
+	goroutines.Go(func() { c.writeMessages(pings, tokenMessages) })
 	goroutines.Go(func() { c.cancel(s.liveness.waitForTimeout(c.ctx, s.options.LivenessTimeout, pings)) })
 	endPayload, err := c.readMessages(transfer)
 	c.cancel(err)
@@ -119,13 +123,14 @@ func (s *Socket) buildURL(ctx context.Context, ticket string) (*url.URL, error) 
 		return nil, fmt.Errorf("%w: invalid query: %w", errUpgradeRefused, err)
 	}
 	if s.options.GetToken != nil {
-		token, err := s.options.GetToken(ctx)
+		token, err := s.getToken(ctx)
 		if err != nil {
 			return nil, fmt.Errorf("GetToken: %w", err)
 		}
 		query.Set(tokenParameter, token)
 	}
 	parameters := subprotocol.Parameters{Session: s.sessionID, Attempt: uint64(s.attemptCount), CanTransfer: true, CanReplay: true, Ticket: ticket}
+	parameters.CanRefreshToken = s.options.GetToken != nil
 	if ticket == "" {
 		parameters.Cursor = s.cursor.Encode()
 	}
@@ -279,6 +284,8 @@ func (c *connection) readMessages(transfer *transfer) (endPayload []byte, err er
 			c.handleEpoch(message.Number)
 		case subprotocol.KindTransfer:
 			transfer.handleRequest(message.Transfer)
+		case subprotocol.KindToken:
+			s.RefreshToken()
 		case subprotocol.KindEnd:
 			return message.Payload, errConnectionReplaced
 		}
@@ -322,13 +329,17 @@ func (c *connection) takeNextMessage() (echo []byte, message pendingMessage, fou
 
 // writeMessages stops at the first error without reporting it: the reader may still
 // receive a Close frame, which says more.
-func (c *connection) writeMessages(pings <-chan struct{}) {
+func (c *connection) writeMessages(pings <-chan struct{}, tokenMessages <-chan []byte) {
 	s := c.socket
 	if c.switchMessage != nil && c.transport.Write(context.Background(), websocket.MessageText, c.switchMessage) != nil {
 		return
 	}
 	c.switchMessage = nil
 	for err := error(nil); err == nil; {
+		if len(tokenMessages) > 0 { // A client that always has a message to send must not let its token expire.
+			err = c.transport.Write(context.Background(), websocket.MessageText, <-tokenMessages)
+			continue
+		}
 		echo, message, found := c.takeNextMessage()
 		if echo != nil && c.transport.Write(context.Background(), websocket.MessageText, echo) != nil {
 			return
@@ -339,6 +350,8 @@ func (c *connection) writeMessages(pings <-chan struct{}) {
 		}
 		select {
 		case <-s.writable:
+		case tokenMessage := <-tokenMessages:
+			err = c.transport.Write(context.Background(), websocket.MessageText, tokenMessage)
 		case <-pings:
 			err = c.transport.Write(context.Background(), websocket.MessageText, subprotocol.Message{Kind: subprotocol.KindPing}.Append(nil))
 		case <-c.ctx.Done():

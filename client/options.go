@@ -22,7 +22,8 @@ type Options struct {
 	// GetURL returns the room's URL for each attempt. An error is retried. When a gateway
 	// asks the socket to move to another, GetURL and GetToken can overlap the callbacks below.
 	GetURL func(ctx context.Context, attemptIndex int) (string, error)
-	// GetToken returns the query parameter "token" for each attempt. An error is retried.
+	// GetToken returns the query parameter "token" for each attempt, and a new token before that expires.
+	// An error is retried. Its calls can overlap the callbacks below, and it must return when ctx ends.
 	GetToken func(ctx context.Context) (string, error)
 	// HTTPClient sends the upgrade requests. The default is [http.DefaultClient].
 	HTTPClient *http.Client

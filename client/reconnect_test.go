@@ -113,7 +113,7 @@ func TestProvidersRunForEachAttemptAndCallbacksCanUseTheSocket(t *testing.T) {
 	})
 	require.ErrorIs(t, socket.Send(t.Context(), Text("hello")), ErrClosed)
 	<-socket.Done()
-	require.Equal(t, "attempt=1&roomd_attempt=2&roomd_features=transfer%2Creplay&token=a%26b", query)
+	require.Equal(t, "attempt=1&roomd_attempt=2&roomd_features=transfer%2Creplay%2Crefresh&token=a%26b", query)
 }
 
 func TestSendBufferIsBounded(t *testing.T) {

@@ -42,7 +42,11 @@ type Socket struct {
 	opened, done chan struct{}
 	// writable tells the writer that the buffer may have a message for it.
 	writable chan struct{}
-	epoch    atomic.Uint64
+	// tokenRequests holds an unanswered call of RefreshToken.
+	tokenRequests chan struct{}
+	// tokenMutex keeps a transfer and a refresh from calling GetToken concurrently.
+	tokenMutex sync.Mutex
+	epoch      atomic.Uint64
 
 	// upgradeMutex is held during the upgrade of a transfer. Its request can take the socket, so Close waits until it can
 	// send a Close frame on that connection. The room would otherwise see 1006.
@@ -74,7 +78,7 @@ func Dial(ctx context.Context, options Options) (*Socket, error) {
 	socketContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	s := &Socket{
 		options: options, cancel: cancel, buffer: sendBuffer{maxCost: options.MaxBufferedBytes},
-		opened: make(chan struct{}), done: make(chan struct{}), writable: make(chan struct{}, 1),
+		opened: make(chan struct{}), done: make(chan struct{}), writable: make(chan struct{}, 1), tokenRequests: make(chan struct{}, 1),
 	}
 	go func() {
 		defer close(s.done)

@@ -110,6 +110,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [The cost of a whiteboard edit and join](whiteboard-encoding.md)
 - [Client TLS, and memory under bad clients](client-tls.md)
 - [Client tokens](client-tokens.md)
+- [Several Hocuspocus documents on one connection](shared-connections.md)
 - [Rotation without closes, and rebalancing gateways](rotation.md)
 - [The command line, the launcher and the multi-process tests](command-line.md)
 

@@ -79,6 +79,13 @@ func (c *Client) Send(frame roomd.Frame) {
 	}
 }
 
+// RefreshToken runs [roomd.Type.OnToken] with request, which has the socket's Path and the Claims of its new token.
+func (c *Client) RefreshToken(request roomd.Request) {
+	event := newRequestEvent(protocol.EventFrame, c.connection.ID, request)
+	event.IsVolatile = true
+	c.room.runInput(event)
+}
+
 func (c *Client) isRepetition(payload []byte) bool {
 	author, isFound := c.relay.FindAuthor(payload)
 	if !isFound {

@@ -38,6 +38,9 @@ func (c *class) buildType() *roomd.Type {
 			return frame, err
 		}
 	}
+	if c.Functions["onToken"] {
+		t.OnToken = callOnToken
+	}
 	if c.Functions["hasDeletedData"] {
 		t.HasDeletedData = func(entries []roomd.Entry) (hasData bool, _ error) {
 			var pairs []any

@@ -109,6 +109,15 @@ func (h *handler) OnOpen(object roomd.Object, socket roomd.Socket, request *room
 	return h.callMethod(object, nil, "onOpen", socket, convertRequest(request))
 }
 
+// callOnToken implements [roomd.Type.OnToken].
+func callOnToken(object roomd.Object, socket roomd.Socket, request *roomd.Request) error {
+	instance, err := roomd.GetInstance[scriptHandler](object)
+	if err != nil {
+		return err
+	}
+	return instance.getHandler().callMethod(object, nil, "onToken", socket, convertRequest(request))
+}
+
 func (h *handler) OnFrame(object roomd.Object, socket roomd.Socket, frame roomd.Frame) error {
 	return h.callMethod(object, nil, "onFrame", socket, convertFrame(frame))
 }

@@ -343,3 +343,18 @@ func TestGlobals(t *testing.T) {
 		`[/^[0-9a-f]{8}-[0-9a-f]{4}-4[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$/.test(crypto.randomUUID()), crypto.getRandomValues(new Uint32Array(9)).some(Boolean)]`,
 		`[true,true]`)
 }
+
+func TestOnTokenGetsTheNewClaims(t *testing.T) {
+	viewer := roomd.Request{Claims: []byte(`{"role":"viewer"}`)}
+	roomType := loadClass(t, `onToken(room, socket, request) { socket.send(request.claims.role); }`)
+	roomtest.Run(t, roomType, func(t *testing.T, room *roomtest.Room) {
+		client := room.Connect()
+		client.RefreshToken(viewer)
+		require.Equal(t, []string{"viewer"}, client.ReceiveText())
+	})
+	roomtest.Run(t, loadClass(t, ``), func(t *testing.T, room *roomtest.Room) {
+		client := room.Connect()
+		client.RefreshToken(viewer)
+		require.Equal(t, roomd.CloseTryAgainLater, client.CloseStatus().Code)
+	})
+}

@@ -160,6 +160,11 @@ func (c client) sendStatus(status message.Type) error {
 	if !c.isHocuspocus() {
 		return nil
 	}
+	if status == message.UpdateRejected {
+		if err := c.addTag(rejectedTag); err != nil {
+			return err
+		}
+	}
 	return c.Send(roomd.Binary(c.prefix.EncodeType(status)))
 }
 

@@ -150,8 +150,8 @@ func (d *document) handleMessage(object roomd.Object, c client, data []byte) err
 	return nil
 }
 
-// receiveToken confirms the access that the socket was opened with. Only a gateway can verify a token, and
-// only before a socket opens, so a client that renews its token is made to reconnect with it.
+// receiveToken confirms the access that the socket was opened with. A gateway passes later tokens to applyToken.
+// One that arrives here has not been verified, as during an upgrade of the cluster, so its client is made to reconnect with it.
 func (d *document) receiveToken(object roomd.Object, c client, token []byte) error {
 	if (c.hasSentToken || c.isTokenLate) && len(token) > 0 {
 		return c.Close(roomd.CloseTryAgainLater, "yjs: reconnect to present the new token")
@@ -162,7 +162,7 @@ func (d *document) receiveToken(object roomd.Object, c client, token []byte) err
 			return err
 		}
 	}
-	return errors.Join(c.saveAttachment(), c.sendMessage(message.Authenticated, []byte(hocuspocusScopes[c.access])))
+	return errors.Join(c.saveAttachment(), c.sendScope())
 }
 
 // sendDocument answers a state vector with what the client lacks, and asks for what the server lacks.

@@ -46,8 +46,8 @@ type Options struct {
 	// Name is the [roomd.Type.Name]. The default is "yjs".
 	Name string
 
-	// Authorize decides on a socket or an HTTP request that the gateway has accepted. By default,
-	// the claim "role" decides: "viewer" has ReadOnly, "editor" ReadWrite, "admin" Admin, and any other
+	// Authorize decides on a socket or an HTTP request that the gateway has accepted, and again on each new token of a socket.
+	// By default, the claim "role" decides: "viewer" has ReadOnly, "editor" ReadWrite, "admin" Admin, and any other
 	// value NoAccess. A client without that claim has ReadWrite.
 	Authorize func(document roomd.Object, request *roomd.Request) Access
 
@@ -86,9 +86,11 @@ func NewChildType(options Options) *roomd.Type {
 		Name:      cmp.Or(options.Name, "yjs"),
 		New:       func(object roomd.Object) (roomd.Handler, error) { return newDocument(object, options) },
 		Departure: encodeDeparture,
+		OnToken:   applyToken,
 	}
 	documentType.Internal.NeedsDeletionRecords = true
 	documentType.Internal.HasSubjectTags = true
+	documentType.Internal.SpeaksHocuspocus = true
 	if !options.KeepDeleted {
 		documentType.HasDeletedData = docstore.HasGarbage
 	}

@@ -142,6 +142,7 @@ func TestRefusedOpenLeavesTheSocketOnItsConnection(t *testing.T) {
 	for name, edit := range map[string]func(*protocol.Request, *app.Event){
 		"another subject": func(request *protocol.Request, _ *app.Event) { request.Subject = "bob" },
 		"another session": func(request *protocol.Request, _ *app.Event) { request.Session = "other" },
+		"other claims":    func(request *protocol.Request, _ *app.Event) { request.ClaimsDigest = 1 },
 		"another path":    func(request *protocol.Request, _ *app.Event) { request.Path = "" },
 		"an earlier connection": func(request *protocol.Request, _ *app.Event) {
 			request.Replaces = protocol.SocketKey{Gateway: 1, ID: 1}

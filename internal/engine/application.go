@@ -99,6 +99,11 @@ func newRootType(definition *Type) (*rootType, error) {
 	}
 	settings.ChildTypes = slices.Sorted(maps.Keys(childTypes))
 	settings.CanRevert = definition.canRevert()
+	allTypes := append([]*Type{definition}, definition.ChildTypes...)
+	settings.HandlesTokens = slices.ContainsFunc(allTypes, func(t *Type) bool { return t.OnToken != nil })
+	// With AcceptsIDMessage, sockets reach the root, so a child's protocol must not decide how their messages are routed.
+	settings.SpeaksHocuspocus = definition.SpeaksHocuspocus ||
+		!definition.AcceptsIDMessage && slices.ContainsFunc(allTypes, func(t *Type) bool { return t.SpeaksHocuspocus })
 	hasDeparture := func(t *Type) bool { return t.Departure != nil }
 	root := &rootType{
 		Type:           definition,

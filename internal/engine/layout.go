@@ -119,6 +119,8 @@ type socketRecord struct {
 	// originKey is the socket's first key, which gives its ID. It is empty while rebindCount is zero.
 	originKey   string
 	rebindCount uint16
+	// claimsDigest is the [protocol.Request.ClaimsDigest] that the application last saw.
+	claimsDigest uint64
 	// canReplay says that the socket's connections are told their positions.
 	canReplay bool
 	// suspensionEnd, in Unix milliseconds, is when a socket without a connection closes. It is zero for any other.
@@ -136,6 +138,7 @@ func (r *socketRecord) VisitFields(c *wire.Codec) {
 		wire.String(c, &r.relay)
 		wire.String(c, &r.originKey)
 		wire.Uint(c, &r.rebindCount)
+		wire.Uint(c, &r.claimsDigest)
 	}
 	if c.HasMoreIf(r.suspensionEnd != 0) {
 		wire.Int(c, &r.suspensionEnd)

@@ -59,6 +59,8 @@ func (r *room) findReplacedSocket(request *protocol.Request, connection protocol
 		return nil
 	case socket.address.SocketKey != connection:
 		return nil
+	case socket.record.claimsDigest != request.ClaimsDigest: // The application must see the new claims: see token.go.
+		return nil
 	case r.readObjectPath(socket.record.objectPrefix) != request.Path: // The gateway has authorized only that path.
 		return nil
 	}

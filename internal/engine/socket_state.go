@@ -114,6 +114,9 @@ func (r *room) handleOpen(event *app.Event) error {
 		return nil
 	}
 	record := socketRecord{subject: source.Subject, canRebind: source.CanTransfer}
+	if record.canRebind {
+		record.claimsDigest = source.ClaimsDigest
+	}
 	record.canReplay = source.CanReplay && r.definition.ResumeGracePeriod > 0
 	r.turn.changesReplayNeed = r.turn.changesReplayNeed || record.canReplay
 	accept := protocol.Output{Kind: protocol.OutputAccept, Socket: address.SocketKey, CanReplay: record.canReplay}
@@ -190,6 +193,9 @@ func (r *room) handleFrame(event *app.Event) error {
 			return nil // New or Migrate closed it.
 		}
 		r.turn.sender = socket
+		if event.Input.HasToken() {
+			return socket.handleToken(object, &event.Input)
+		}
 		isCounted := socket.record.sessionKey != "" && !event.Input.IsVolatile
 		if isCounted {
 			r.countSessionFrame(socket.record.sessionKey)

@@ -14,6 +14,7 @@ type Type struct {
 	RevertStep        StepFunc
 	Tasks             map[string]TaskFunc
 	Departure         func(last Frame) (Frame, error)
+	OnToken           func(object Object, socket Socket, request *Request) error
 	OpenSendsSnapshot bool
 	HasDeletedData    func(entries []Entry) (bool, error)
 	TypeOptions
@@ -53,4 +54,6 @@ type TypeOptions struct {
 	HasSubjectTags bool
 	// NeedsDeletionRecords makes the rooms that can have an object of the type record their deletions: see deletion_record.go.
 	NeedsDeletionRecords bool
+	// SpeaksHocuspocus lets gateways refresh the tokens of Hocuspocus providers, and divide a connection among documents. It needs OnToken.
+	SpeaksHocuspocus bool
 }

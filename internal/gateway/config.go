@@ -81,12 +81,15 @@ type Config struct {
 	// DisableCompression declines every offer of permessage-deflate.
 	DisableCompression bool
 
+	// CloseExpiredSockets closes a socket when its token expires, even if its client cannot be asked for another.
+	CloseExpiredSockets bool
+
 	// TLS, if set, secures every client connection.
 	TLS *tls.Config
 	// TrustedProxies are the peers that must send a PROXY protocol header. No other peer may.
 	TrustedProxies []netip.Prefix
 	// Authorize, if set, checks a request before any room wakes. It may set the
-	// Subject and Claims of forwarded, and remove credentials from it. The client
+	// fields of forwarded that describe a token, and remove credentials from it. The client
 	// gets an error's text with close code 1008 or status 403, or for
 	// auth.ErrUnavailable, status 503. It is called concurrently, and may block.
 	Authorize func(room protocol.RoomID, request *http.Request, forwarded *protocol.Request) error

@@ -25,6 +25,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
 	"github.com/mabrook-studio/roomd/internal/controller/membership/hostring"
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/gateway/hocuspocus"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -55,6 +56,7 @@ type Gateway struct {
 	keepAliveCount   atomic.Int64 // HTTP connections that wait for their next request
 	subjects         subjectLimiter
 	earlyInputBytes  atomic.Int64 // the sum of httpConn.earlyInputBytes
+	documentLimits   hocuspocus.Limits
 	pendingJoinCount atomic.Int64
 	joinLimiter      *rate.Limiter
 	loopDelay        atomic.Int64 // the latest result of agent.GetLoopDelay
@@ -67,6 +69,10 @@ func Start(loops []env.Loop, config Config) (*Gateway, error) {
 		return nil, fmt.Errorf("gateway configuration: %w", err)
 	}
 	g := &Gateway{config: config, joinLimiter: rate.NewLimiter(rate.Limit(config.MaxJoinRate), config.MaxJoinRate)}
+	g.documentLimits = hocuspocus.Limits{
+		MaxFrameRate: config.MaxFrameRate, IdleTimeout: config.HandshakeTimeout,
+		MaxUnreadBytes: int64(config.ReassemblyLimit / earlyInputDivisor), ConnectionCount: &g.connectionCount,
+	}
 	excessBurst := 1 + config.MaxSockets/50
 	g.excessLimiter = rate.NewLimiter(rate.Limit(float64(excessBurst)/config.HandshakeTimeout.Seconds()), excessBurst)
 	g.handshakeLimiter = rate.NewLimiter(rate.Limit(config.MaxHandshakeRate), config.MaxHandshakeRate)

@@ -54,6 +54,8 @@ type exchange struct {
 	// earlyInputBytes is the memory for that input, if it exceeds the size of a request head.
 	earlyInputBytes int
 	tokenSearch     *tokenSearch
+	head            []byte         // of the request, as it arrived
+	record          *upgradeRecord // nil until ensureRecord
 	request         *http.Request
 	room            protocol.RoomID
 	forwarded       *protocol.Request
@@ -170,7 +172,9 @@ func (c *httpConn) beginNextRequest() {
 
 func (c *httpConn) readHead() {
 	var err *httpwire.Error
-	c.request, c.input, err = httpwire.ParseHead(c.input, c.scannedSize)
+	input := c.input
+	c.request, c.input, err = httpwire.ParseHead(input, c.scannedSize)
+	c.head = input[:len(input)-len(c.input)]
 	if c.request != nil && !isTokenPreflight(c.request) {
 		err = c.describeRequest()
 	}

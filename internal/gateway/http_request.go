@@ -85,7 +85,7 @@ func (c *httpConn) describeSession() (failure *httpwire.Error) {
 	if parameters.Session != "" {
 		forwarded.Resume, forwarded.Session, forwarded.FallbackSession = true, parameters.Session, forwarded.Session
 	}
-	forwarded.CanReplay = parameters.CanReplay
+	forwarded.CanReplay, forwarded.CanRefreshToken = parameters.CanReplay, parameters.CanRefreshToken
 	if forwarded.Cursor, failure = parseCursor(parameters.Cursor); failure != nil {
 		return failure
 	}

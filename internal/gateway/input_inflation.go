@@ -191,8 +191,21 @@ func (i *inflation) finishJob(reservation *budget.Reservation, message websocket
 		}
 		s.setInflation(nil)
 		s.handleMessage(message, i.acceptance)
-		s.finishBacklogIfEmpty()
-		s.decodeBacklog((*socket).needsFrame)
-		s.resumeInput()
+		s.continueInput()
 	}
+}
+
+// holdInput makes the socket's later input wait as it does for an inflation, until setInflation(nil) and continueInput.
+func (s *socket) holdInput(accepted acceptance) *inflation {
+	hold := &inflation{socket: s, acceptance: accepted}
+	s.ensureBacklog()
+	s.setInflation(hold)
+	return hold
+}
+
+// continueInput follows the handling of the message at the head of the backlog.
+func (s *socket) continueInput() {
+	s.finishBacklogIfEmpty()
+	s.decodeBacklog((*socket).needsFrame)
+	s.resumeInput()
 }

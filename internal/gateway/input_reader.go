@@ -236,7 +236,7 @@ func (s *socket) handleMessage(message websocket.Message, accepted acceptance) {
 		s.releaseReservation()
 		if isBinary := message.Opcode == websocket.OpBinary; s.session != nil {
 			s.handleEnvelope(message.Payload, message.Tail, isBinary, accepted)
-		} else if isBinary || !s.tryAutoResponse(message.Payload) {
+		} else if isBinary && !s.tryRefreshProvider(message.Payload, accepted) || !isBinary && !s.tryAutoResponse(message.Payload) {
 			s.appendFrameEvent(protocol.Event{Payload: message.Payload, Tail: message.Tail, Binary: isBinary}, accepted)
 		}
 	case websocket.OpPing:
@@ -272,7 +272,7 @@ func (s *socket) appendFrameEvent(event protocol.Event, accepted acceptance) {
 		s.frameCount++
 		retained.frameNumber = s.frameCount
 	}
-	if !s.tryRelayFrame(&event) {
+	if event.HasToken() || !s.tryRelayFrame(&event) {
 		retained.Payload = bytes.Clone(event.Payload)
 		s.unsentFrameCount++
 		s.stream.appendWaitingEvent(retained)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/gateway/budget"
+	"github.com/mabrook-studio/roomd/internal/gateway/hocuspocus"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
 )
@@ -134,7 +135,7 @@ func TestStoredYjsUploadGetsTheEchoBelowFormat5(t *testing.T) {
 	c := startCluster(t, Config{})
 	c.controller.ApplyDelta(protocol.ViewDelta{Format: protocol.FormatRollouts})
 	author := c.openSocket("large/a")
-	author.Send(appendSizedString([]byte("\x00\x02"), strings.Repeat("x", 1400<<10)), true)
+	author.Send(hocuspocus.AppendField([]byte("\x00\x02"), strings.Repeat("x", 1400<<10)), true)
 	// The scripted host commits the frame without deferring it, as a host of this release does only if the update is stored.
 	c.waitUntil(func() bool { return c.host.getLastAttachment().committedCount == 2 })
 	author.Close(protocol.CloseNormal, "")

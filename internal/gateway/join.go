@@ -125,6 +125,7 @@ func (c *httpConn) openSocket(st *stream) {
 	st.permit.addSocket(s)
 	s.tracesEpochs = c.request.Header.Get(subprotocol.TraceHeader) != ""
 	c.applyCompression(s)
+	c.applyToken(s)
 	s.OnData(c.input)
 }
 

@@ -3,9 +3,9 @@ package gateway
 import (
 	"bytes"
 	"net/http"
-	"net/url"
 	"strings"
 
+	"github.com/mabrook-studio/roomd/internal/gateway/hocuspocus"
 	"github.com/mabrook-studio/roomd/internal/gateway/httpwire"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
@@ -42,14 +42,19 @@ func (c *httpConn) readIDMessage() {
 		}
 		return
 	}
-	address, _ := cutSizedString(message.Payload)
-	if address == "" {
+	switch address, _ := hocuspocus.CutField(message.Payload); {
+	case len(address) == 0:
 		c.rejectInvalidRequest(httpwire.NewError(http.StatusBadRequest, "expected the room's ID in the path /rooms/TYPE/ID, or in the first message"))
-		return
+	case c.settings.SpeaksHocuspocus:
+		c.serveDocuments(string(address))
+	default:
+		c.routeToAddress(string(address))
 	}
-	id, _, _ := strings.Cut(address, "\x00")
-	target := c.request.URL
-	target.Path, target.RawPath = "/rooms/"+string(c.room)+id, "/rooms/"+url.PathEscape(c.room.Type())+"/"+url.PathEscape(id)
+}
+
+// routeToAddress continues with the room that a message names.
+func (c *httpConn) routeToAddress(address string) {
+	c.setRoomPath(c.room.Type(), hocuspocus.ParseName(address))
 	c.subprotocol = "" // admission selects it again, for the room's request
 	if err := c.describeRequest(); err != nil {
 		c.rejectInvalidRequest(err)

@@ -2,23 +2,16 @@ package gateway
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"net/url"
 	"path"
 	"slices"
-	"strings"
 
 	"github.com/mabrook-studio/roomd/internal/gateway/auth"
+	"github.com/mabrook-studio/roomd/internal/gateway/hocuspocus"
 	"github.com/mabrook-studio/roomd/internal/gateway/httpwire"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
-)
-
-// The types of the Hocuspocus messages that present and refuse a token.
-const (
-	hocuspocusToken  = "\x02\x00"
-	hocuspocusDenial = "\x02\x01"
 )
 
 const (
@@ -27,8 +20,6 @@ const (
 	// All such input together may take 1/earlyInputDivisor of Config.ReassemblyLimit. It has a budget of
 	// its own because anyone can send it.
 	earlyInputDivisor = 4
-	// maxForwardedAddressSize is well above a document's name and a session's ID.
-	maxForwardedAddressSize = 1 << 10
 )
 
 // tokenSearch is the state of a socket whose token may be in a message.
@@ -37,8 +28,8 @@ type tokenSearch struct {
 	// refusal is certain, and the search only finds out whether the client needs a denial message.
 	requestError error
 	hasMessage   bool
-	// hocuspocusPrefix starts each message, if the client is a Hocuspocus provider.
-	hocuspocusPrefix []byte
+	// providerAddress starts each message, if the client is a Hocuspocus provider.
+	providerAddress string
 }
 
 func (c *httpConn) needsTokenSearch(authorizationError error) bool {
@@ -87,7 +78,7 @@ func (c *httpConn) searchForToken() {
 		}
 		data = rest
 	}
-	isOtherProtocol := c.tokenSearch.hasMessage && c.tokenSearch.hocuspocusPrefix == nil
+	isOtherProtocol := c.tokenSearch.hasMessage && c.tokenSearch.providerAddress == ""
 	if isOtherProtocol && max(len(c.input), c.decoder.inflatedSize) >= httpwire.MaxHeadSize || !c.tryHoldEarlyInput() {
 		c.abandonTokenSearch()
 	}
@@ -118,7 +109,7 @@ func (c *httpConn) forwardMessageAddress(address string) {
 	c.forwarded.Header = slices.DeleteFunc(c.forwarded.Header, func(field protocol.HeaderField) bool {
 		return field.Name == protocol.MessageAddressHeader
 	})
-	if len(address) <= maxForwardedAddressSize {
+	if len(address) <= hocuspocus.MaxAddressSize {
 		c.forwarded.Header = append(c.forwarded.Header, protocol.HeaderField{Name: protocol.MessageAddressHeader, Value: url.PathEscape(address)})
 	}
 }
@@ -133,14 +124,11 @@ func (c *httpConn) findToken(message websocket.Message) (token string, isFinal b
 	case websocket.OpText:
 		token = auth.FindTokenInMessage(message.Payload)
 	case websocket.OpBinary:
-		address, body := cutSizedString(message.Payload)
-		if name, _, _ := strings.Cut(address, "\x00"); name == path.Base(string(c.room)+"/"+c.forwarded.Path) {
-			c.tokenSearch.hocuspocusPrefix = appendSizedString(nil, address)
+		field, body := hocuspocus.CutField(message.Payload)
+		if address := string(field); hocuspocus.ParseName(address) == path.Base(string(c.room)+"/"+c.forwarded.Path) {
+			c.tokenSearch.providerAddress = address
 			c.forwardMessageAddress(address)
-			if body, isFinal = bytes.CutPrefix(body, []byte(hocuspocusToken)); isFinal {
-				token, _ = cutSizedString(body)
-			}
-			return token, isFinal
+			return hocuspocus.ParseToken(body)
 		}
 	default:
 		return "", false
@@ -151,7 +139,7 @@ func (c *httpConn) findToken(message websocket.Message) (token string, isFinal b
 // abandonTokenSearch ends a search at its limit of size or time. A provider whose token is late tries again,
 // and a client without a complete message may be one.
 func (c *httpConn) abandonTokenSearch() {
-	if s := c.tokenSearch; s.hocuspocusPrefix != nil || !s.hasMessage && errors.Is(s.requestError, auth.ErrNoToken) {
+	if s := c.tokenSearch; s.providerAddress != "" || !s.hasMessage && errors.Is(s.requestError, auth.ErrNoToken) {
 		c.refuseRequest(refuseEarlyInput)
 	} else {
 		c.forwarded.Header = append(c.forwarded.Header, protocol.HeaderField{Name: protocol.TokenTimeoutHeader, Value: "1"})
@@ -161,30 +149,21 @@ func (c *httpConn) abandonTokenSearch() {
 
 // refuseUnauthorized also tells the reason to clients that cannot read it from the refusal itself.
 func (c *httpConn) refuseUnauthorized(cause error) {
-	reason := "not authorized: " + cause.Error()
+	refusal := newAuthorizationRefusal(cause)
 	if isPreflight(c.request) { // The page can read the refusal of the request that follows.
 		c.beginHandshake()
 		c.answerPreflight()
 		return
 	}
-	if c.tokenSearch != nil && c.tokenSearch.hocuspocusPrefix != nil {
-		denial := appendSizedString(append(c.tokenSearch.hocuspocusPrefix, hocuspocusDenial...), reason)
+	if c.tokenSearch != nil && c.tokenSearch.providerAddress != "" {
+		denial := hocuspocus.EncodeMessage(c.tokenSearch.providerAddress, hocuspocus.TypeDenial, refusal.reason)
 		c.conn.Write(websocket.AppendFrame(nil, websocket.OpBinary, denial))
 	}
-	c.refuseRequest(closure{protocol.ClosePolicyViolation, "not_authorized", reason})
+	c.refuseRequest(refusal)
 }
 
-// cutSizedString reads a varint and that many bytes. It returns zero values if data is too short.
-func cutSizedString(data []byte) (text string, rest []byte) {
-	size, start := binary.Uvarint(data)
-	if start <= 0 || size > uint64(len(data)-start) {
-		return "", nil
-	}
-	return string(data[start:][:size]), data[start:][size:]
-}
-
-func appendSizedString(buffer []byte, text string) []byte {
-	return append(binary.AppendUvarint(buffer, uint64(len(text))), text...)
+func newAuthorizationRefusal(cause error) closure {
+	return closure{protocol.ClosePolicyViolation, "not_authorized", "not authorized: " + cause.Error()}
 }
 
 func (c *httpConn) endTokenSearch(token string) {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/gateway/auth"
+	"github.com/mabrook-studio/roomd/internal/gateway/hocuspocus"
 	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/subprotocol"
@@ -129,7 +130,7 @@ func (c *cluster) openProvider(target string, messages ...string) *client {
 
 func TestProviderCanSendLargeEditsBeforeItsToken(t *testing.T) {
 	c, host := startTokenCluster(t, Config{ReassemblyLimit: earlyInputDivisor * 2 * 500_000}, false)
-	edit, token := strings.Repeat("x", 200_000), string(appendSizedString([]byte(hocuspocusToken), signToken(t, tokenRoom)))
+	edit, token := strings.Repeat("x", 200_000), string(hocuspocus.AppendField([]byte(hocuspocus.TypeToken), signToken(t, tokenRoom)))
 	for _, target := range []string{tokenRoom, "document"} {
 		require.False(t, c.openProvider(target, edit, edit, token).isClosed())
 		events := host.getLastAttachment().events
@@ -148,7 +149,7 @@ func TestProviderCanSendLargeEditsBeforeItsToken(t *testing.T) {
 
 func TestTokenMessageDoesNotReplaceARefusedQueryToken(t *testing.T) {
 	c, host := startTokenCluster(t, Config{}, false)
-	token := string(appendSizedString([]byte(hocuspocusToken), signToken(t, tokenRoom)))
+	token := string(hocuspocus.AppendField([]byte(hocuspocus.TypeToken), signToken(t, tokenRoom)))
 	c.expectClose(c.openProvider(tokenRoom+"?token="+signToken(t, "document/other"), token), protocol.ClosePolicyViolation, "do not include this room")
 	assert.Empty(t, host.attachments)
 }

@@ -33,9 +33,11 @@ func (c *httpConn) negotiateCompression() (extensions string) {
 	return extensions
 }
 
+func (c *httpConn) hasCompression() bool { return c.window != deflate.NoWindow }
+
 // applyCompression must precede the socket's first input and output.
 func (c *httpConn) applyCompression(s *socket) {
-	if s.compression.window = c.window; c.window != deflate.NoWindow {
+	if s.compression.window = c.window; c.hasCompression() {
 		s.decoder.AllowCompression()
 	}
 }

@@ -30,6 +30,7 @@ type socket struct {
 	stream  *stream
 	id      protocol.SocketID
 	subject *subjectUsage // or nil
+	token   *tokenState   // or nil
 	permit  *permit       // nil once its snapshot has left
 
 	// Output.
@@ -156,6 +157,7 @@ func (s *socket) stopInput() {
 	s.state, s.decoder = socketCommitting, websocket.Decoder{}
 	s.releaseReservation()
 	s.discardBacklog()
+	s.token.stopTimer()
 }
 
 // hasUncommittedInput reports whether the socket has a backlog, a frame that no watermark covers, or one that its room has deferred.

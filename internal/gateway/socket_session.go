@@ -53,6 +53,8 @@ func (s *socket) handleEnvelope(data []byte, tail [][]byte, isBinary bool, accep
 	case message.Kind == subprotocol.KindPing:
 		s.handleEpochEcho(message.Payload)
 		s.queueFrame(websocket.OpText, subprotocol.Message{Kind: subprotocol.KindPong}.Append(nil))
+	case message.Kind == subprotocol.KindToken && s.canRefreshSession() && !s.isOpenPending():
+		s.verifyToken(string(message.Payload), accepted)
 	case message.Kind != subprotocol.KindData && message.Kind != subprotocol.KindVolatile:
 		err = fmt.Errorf("%s: unexpected message of kind %q", subprotocol.Name, message.Kind)
 	case s.isOpenPending():
@@ -69,7 +71,7 @@ func (s *socket) queueWelcome(accept *protocol.Output) {
 	s.session.recordAccept(accept)
 	welcome := &subprotocol.Welcome{
 		Session: s.session.id, Resumed: !s.session.isNew, Committed: accept.FrameCount,
-		Epoch: uint64(s.stream.epoch), MaxFrameSize: s.stream.worker.getMaxMessageSize(s.stream.room) - 1,
+		Epoch: uint64(s.stream.epoch), MaxFrameSize: s.stream.worker.getMaxMessageSize(s.stream.room) - 1, RefreshesToken: s.canRefreshSession(),
 	}
 	if arrived := s.session.arrival; arrived != nil {
 		welcome.Transferred, welcome.Replayed = arrived.Cursor == nil, arrived.Cursor != nil

@@ -1,12 +1,17 @@
 package protocol
 
-import "github.com/mabrook-studio/roomd/internal/protocol/wire"
+import (
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/protocol/wire"
+)
 
 // EventKind says what happened at a gateway.
 type EventKind uint8
 
 const (
-	// EventFrame is a complete WebSocket message: Binary, IsVolatile and Payload.
+	// EventFrame is a complete WebSocket message: Binary, IsVolatile and Payload. With [Format6], a volatile one
+	// can instead have a Request: that of the socket, with a new token.
 	EventFrame EventKind = iota
 	// EventOpen is a new WebSocket: Request. Its frames may follow at once.
 	EventOpen
@@ -35,6 +40,9 @@ type Event struct {
 	Request *Request
 }
 
+// HasToken reports whether e replaces the token of its socket.
+func (e *Event) HasToken() bool { return e.Kind == EventFrame && e.Request != nil }
+
 // eventOverhead approximates the memory of an event apart from its variable-length fields.
 const eventOverhead = 64
 
@@ -59,7 +67,7 @@ func (e *Event) VisitFields(c *wire.Codec) {
 	wire.Bytes(c, &e.Payload)
 	switch e.Kind {
 	case EventFrame:
-		wire.BoolPair(c, &e.Binary, &e.IsVolatile)
+		e.visitFrameFields(c)
 	case EventClose:
 		e.visitCloseFields(c)
 	case EventOpen, EventRequest:
@@ -69,6 +77,18 @@ func (e *Event) VisitFields(c *wire.Codec) {
 	default:
 		c.Fail()
 	}
+}
+
+func (e *Event) visitFrameFields(c *wire.Codec) {
+	hasToken := e.Request != nil
+	if wire.Flags(c, &e.Binary, &e.IsVolatile, &hasToken); !hasToken {
+		return
+	}
+	if wire.Optional(c, &e.Request); e.Request == nil {
+		c.Fail()
+		return
+	}
+	wire.Uint(c, &e.Request.ClaimsDigest)
 }
 
 // The bits above a close's code encode [Event.HasNoPresence] and [Event.MayResume].
@@ -125,6 +145,15 @@ type Request struct {
 	CanReplay bool
 	// Cursor, unless nil, asks a resume to continue the session's socket. It requires CanReplay, and excludes Replaces.
 	Cursor *ReplayCursor
+	// ClaimsDigest is a hash of Claims without "exp", "nbf", "iat" and "jti", or zero. It is encoded only with Attempt, or in a frame.
+	ClaimsDigest uint64
+
+	// Only a gateway has the remaining fields.
+
+	// TokenLifetime is the time from the token's verification until it would be refused. It is zero without a token.
+	TokenLifetime time.Duration
+	// CanRefreshToken says that the client of a session can be asked for a token. It requires CanTransfer.
+	CanRefreshToken bool
 }
 
 // IsTransfer reports whether the request continues an open socket.
@@ -146,6 +175,7 @@ func (r *Request) VisitFields(c *wire.Codec) {
 		wire.Uint(c, &r.Attempt)
 		wire.BoolPair(c, &r.CanTransfer, &r.CanReplay)
 		r.Replaces.VisitFields(c)
+		wire.Uint(c, &r.ClaimsDigest)
 		if r.CanReplay {
 			wire.Optional(c, &r.Cursor)
 		}

@@ -18,6 +18,10 @@ type TypeSettings struct {
 	ChildTypes []string
 	// CanRevert says that the host can return a room to a lower schema.
 	CanRevert bool
+	// HandlesTokens says that an object of the room has OnToken, and so needs the request of each new token.
+	HandlesTokens bool
+	// SpeaksHocuspocus says that a plain socket whose messages start with its object's name is a Hocuspocus provider.
+	SpeaksHocuspocus bool
 }
 
 func (s *TypeSettings) VisitFields(c *wire.Codec) {
@@ -28,8 +32,8 @@ func (s *TypeSettings) VisitFields(c *wire.Codec) {
 	wire.Bool(c, &s.AcceptsIDMessage)
 	wire.ListFunc(c, &s.ChildTypes, wire.String)
 	wire.Bool(c, new(true)) // Without this, a controller of 0.5.0 ignores ChildTypes.
-	if c.HasMoreIf(s.CanRevert) {
-		wire.Bool(c, &s.CanRevert)
+	if c.HasMoreIf(s.CanRevert || s.HandlesTokens || s.SpeaksHocuspocus) {
+		wire.Flags(c, &s.CanRevert, &s.HandlesTokens, &s.SpeaksHocuspocus)
 	}
 }
 

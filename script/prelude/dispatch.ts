@@ -9,7 +9,7 @@ import { instances, ObjectHandle, SocketHandle } from "./objects.js";
 import { allocateId, forgetOperations, runOperation, settleOperation } from "./operations.js";
 import { createRequest, getResponseFields, type RequestFields } from "./request.js";
 import { createStep } from "./step.js";
-import { describeTypes, registerTypes, registrations } from "./types.js";
+import { describeTypes, detectedMethodNames, registerTypes, registrations } from "./types.js";
 
 const getType = (index: number) => registrations[index]!.type;
 const getHandler = (id: number) => instances.get(id)!;
@@ -47,7 +47,9 @@ Object.assign(native, {
   construct(index: number, id: number, object: Handle) {
     const type = getType(index);
     const instance = new type(new ObjectHandle(object));
-    if (instance.onMessage && !("onMessage" in type.prototype)) throw new TypeError("onMessage must be a method, and not a field");
+    for (const name of detectedMethodNames) {
+      if (instance[name] && !(name in type.prototype)) throw new TypeError(`${name} must be a method, and not a field`);
+    }
     instances.set(id, instance);
   },
 
@@ -59,6 +61,9 @@ Object.assign(native, {
 
   onOpen: (id: number, object: Handle, socket: Handle, request: RequestFields) =>
     ignoreResult(getHandler(id).onOpen?.(new ObjectHandle(object), new SocketHandle(socket), createRequest(request))),
+
+  onToken: (id: number, object: Handle, socket: Handle, request: RequestFields) =>
+    ignoreResult(getHandler(id).onToken?.(new ObjectHandle(object), new SocketHandle(socket), createRequest(request))),
 
   onFrame: (id: number, object: Handle, socket: Handle, frame: server.Frame) =>
     ignoreResult(getHandler(id).onFrame?.(new ObjectHandle(object), new SocketHandle(socket), frame)),

@@ -1,5 +1,7 @@
 import type { RoomType, RoomTypes } from "../server/src/index.js";
 
+/** The methods that change how the runtime treats a type, and so must be known before it has an instance. */
+export const detectedMethodNames = ["onMessage", "onToken"] as const;
 const staticFunctionNames = ["migrate", "migrateStep", "revertStep", "departure", "hasDeletedData"] as const;
 const rootFieldNames = [
   "schema",
@@ -39,7 +41,7 @@ export function describeTypes() {
   return JSON.stringify(
     registrations.map(({ name, type, isRoot, childIndexes }) => {
       const functions = Object.fromEntries(staticFunctionNames.map((key) => [key, type[key] !== undefined]));
-      functions.onMessage = "onMessage" in type.prototype;
+      for (const key of detectedMethodNames) functions[key] = key in type.prototype;
       const common = { name, isRoot, childIndexes, functions, tasks: Object.keys(type.tasks ?? {}), openSendsSnapshot: type.openSendsSnapshot };
       return isRoot ? { ...common, ...Object.fromEntries(rootFieldNames.map((key) => [key, type[key]])) } : common;
     }),

@@ -36,6 +36,7 @@ var FEATURES_PARAMETER = "roomd_features";
 var TRANSFER_PARAMETER = "roomd_transfer";
 var CURSOR_PARAMETER = "roomd_cursor";
 var FEATURES = "transfer,replay";
+var REFRESH_FEATURE = "refresh";
 var TOKEN_PARAMETER = "token";
 var PING = "p";
 var CLOSE_NORMAL = 1e3;
@@ -46,6 +47,7 @@ var RETRYABLE_CLOSE_CODES = [1001, 1005, CLOSE_ABNORMAL, CLOSE_HANDLER_FAILED, 1
 var MAX_CLOSE_REASON_SIZE = 123;
 var DATA = "m";
 var VOLATILE = "v";
+var TOKEN = "r";
 var textEncoder = new TextEncoder();
 var scratchBuffer = new Uint8Array(64 << 10);
 function measureUtf8Size(text) {
@@ -81,6 +83,9 @@ function encodeData(payload, isVolatile = false) {
 function encodeEpochEcho(epoch) {
   return `${PING}e${epoch}`;
 }
+function encodeToken(token) {
+  return TOKEN + token;
+}
 function encodeSwitch(endPayload, maxFrameSize) {
   return `s${endPayload.length > maxFrameSize ? "" : endPayload}`;
 }
@@ -108,6 +113,8 @@ function decodeMessage(message) {
       return { kind: "transfer", request: JSON.parse(body) };
     case "x":
       return { kind: "end", payload: body };
+    case TOKEN:
+      return { kind: "token-request" };
     case "q":
       return { kind: "pong" };
     default:
@@ -212,7 +219,8 @@ var Dialer = class {
     const { token } = this.#settings;
     if (token) setParameter(url, TOKEN_PARAMETER, typeof token === "string" ? token : await token());
     setParameter(url, ATTEMPT_PARAMETER, String(attemptIndex + 1));
-    setParameter(url, FEATURES_PARAMETER, FEATURES);
+    const features = typeof token === "function" ? `${FEATURES},${REFRESH_FEATURE}` : FEATURES;
+    setParameter(url, FEATURES_PARAMETER, features);
     if (sessionId) setParameter(url, SESSION_PARAMETER, sessionId);
     if (ticket) setParameter(url, TRANSFER_PARAMETER, ticket);
     if (cursor) setParameter(url, CURSOR_PARAMETER, cursor);
@@ -706,6 +714,18 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
     this.#flushBuffer();
     return true;
   }
+  /**
+   * Presents the result of the function `options.token` on the open connection, so that the room sees its claims before
+   * any later message. Without such a connection it does nothing, because the next attempt calls that function.
+   * The socket also does this by itself, when the gateway asks before an expiry.
+   */
+  async refreshToken() {
+    const getToken = this.#settings.token;
+    if (typeof getToken !== "function" || !this.#connection?.accepted?.refreshesToken) return;
+    const token = await getToken();
+    const { transport, accepted } = this.#connection ?? {};
+    if (accepted?.refreshesToken && !this.#hasSentClose && !this.#transfer.isSwitching) transport?.send(encodeToken(token));
+  }
   /** Stops reconnecting. An open connection first completes the pending sends; without one they are rejected. */
   close(code = CLOSE_NORMAL, reason = "") {
     const status = { code, reason };
@@ -775,6 +795,9 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
         connection.epochEcho = encodeEpochEcho(message.epoch);
         this.#raiseEpoch(message.epoch);
         break;
+      case "token-request":
+        this.refreshToken().catch((error) => this.emitEvent("error", { error }));
+        break;
       case "transfer":
         if (!this.#hasSentClose) this.#transfer.handleRequest(message.request);
         break;
@@ -811,7 +834,7 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
     this.#sessionId = welcome.session;
     this.#epoch = welcome.epoch;
     clearTimeout(this.#timer);
-    connection.accepted = { time: performance.now(), maxFrameSize: welcome.max_frame_size };
+    connection.accepted = { time: performance.now(), maxFrameSize: welcome.max_frame_size, refreshesToken: welcome.refreshes_token };
     this.#startLivenessChecks(connection);
     this.#flushBuffer();
     if (hasExpired) this.emitEvent("expire", {});
@@ -822,7 +845,7 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
     const openTime = this.#connection?.accepted?.time ?? performance.now();
     this.#connection = candidate;
     candidate.listener = (event) => this.#handleEvent(event);
-    candidate.accepted = { time: openTime, maxFrameSize: welcome.max_frame_size };
+    candidate.accepted = { time: openTime, maxFrameSize: welcome.max_frame_size, refreshesToken: welcome.refreshes_token };
     this.#startLivenessChecks(candidate);
     this.#buffer.acknowledgeMessages(welcome.committed);
     this.#buffer.requeueForSameSocket();

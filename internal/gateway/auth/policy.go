@@ -65,6 +65,7 @@ func (p *Policy) Authorize(room protocol.RoomID, request *http.Request, forwarde
 		return errors.New(`the token's "rooms" and "room_prefixes" do not include this room`)
 	}
 	forwarded.Subject, forwarded.Claims = claims.Subject, claims.encoded
+	forwarded.ClaimsDigest, forwarded.TokenLifetime = claims.digest, claims.getLifetime()
 	return nil
 }
 

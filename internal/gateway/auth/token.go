@@ -3,10 +3,14 @@ package auth
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -18,8 +22,10 @@ import (
 const (
 	// MaxSubjectSize bounds the claim "sub", which a room stores for each socket.
 	MaxSubjectSize = 256
-	// maxClockSkew applies to the claims "exp" and "nbf".
-	maxClockSkew = 30 * time.Second
+	// MaxClockSkew applies to the claims "exp" and "nbf".
+	MaxClockSkew = 30 * time.Second
+	// maxLifetime keeps the time of an expiry within the range of a monotonic clock.
+	maxLifetime = 100 * 365 * 24 * time.Hour
 	// maxClaimSeconds is the magnitude to which those claims are clamped.
 	maxClaimSeconds = 1e15
 )
@@ -59,6 +65,25 @@ func IssueToken(claims Claims, secret []byte) (string, error) {
 type receivedClaims struct {
 	Claims
 	encoded []byte
+	// digest is [protocol.Request.ClaimsDigest].
+	digest uint64
+}
+
+// getLifetime returns [protocol.Request.TokenLifetime].
+func (c *receivedClaims) getLifetime() time.Duration {
+	return max(1, min(time.Until(c.ExpiresAt.Time), maxLifetime)+MaxClockSkew)
+}
+
+// hashClaims omits the claims that differ between any two tokens.
+func hashClaims(values map[string]json.RawMessage) uint64 {
+	var content []byte
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		if name != "exp" && name != "nbf" && name != "iat" && name != "jti" {
+			content = append(strconv.AppendQuote(content, name), values[name]...)
+		}
+	}
+	sum := sha256.Sum256(content)
+	return binary.BigEndian.Uint64(sum[:])
 }
 
 // UnmarshalJSON compares names exactly. Decoding into the struct would ignore their case,
@@ -69,6 +94,7 @@ func (c *receivedClaims) UnmarshalJSON(data []byte) error {
 	if err := json.Unmarshal(data, &values); err != nil {
 		return err
 	}
+	c.digest = hashClaims(values)
 	for name, field := range map[string]any{
 		"iss": &c.Issuer, "sub": &c.Subject, "aud": &c.Audience, "exp": &timeClaim{&c.ExpiresAt}, "nbf": &timeClaim{&c.NotBefore},
 		"rooms": &c.Rooms, "room_prefixes": &c.RoomPrefixes,
@@ -96,7 +122,7 @@ func (c *timeClaim) UnmarshalJSON(data []byte) error {
 }
 
 func (p *Policy) verifyToken(token string) (*receivedClaims, error) {
-	options := []jwt.ParserOption{jwt.WithExpirationRequired(), jwt.WithLeeway(maxClockSkew), jwt.WithIssuer(p.Issuer)}
+	options := []jwt.ParserOption{jwt.WithExpirationRequired(), jwt.WithLeeway(MaxClockSkew), jwt.WithIssuer(p.Issuer)}
 	if p.Audience != "" {
 		options = append(options, jwt.WithAudience(p.Audience))
 	}

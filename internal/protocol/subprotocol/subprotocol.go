@@ -52,6 +52,8 @@ const (
 	KindSwitch Kind = 's'
 	// KindPosition has, as an opaque Payload, the position in the room's output that the preceding messages have reached.
 	KindPosition Kind = 'c'
+	// KindToken from a gateway asks for a new token. From a client, its Payload is that token. Both need [Welcome.RefreshesToken].
+	KindToken Kind = 'r'
 )
 
 // Welcome tells a client where its session stands.
@@ -71,6 +73,8 @@ type Welcome struct {
 	Connection string `json:"connection,omitempty"`
 	// Replayed says that this connection continues the socket of [Parameters.Cursor]. The next message is for [DecodeReplay].
 	Replayed bool `json:"replayed,omitempty"`
+	// RefreshesToken says that the gateway accepts [KindToken], and closes the socket when its last token expires.
+	RefreshesToken bool `json:"refreshes_token,omitempty"`
 }
 
 // Message is a decoded envelope. Kind says which fields are used.

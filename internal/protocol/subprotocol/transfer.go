@@ -33,6 +33,8 @@ const (
 
 	// FeatureTransfer says that the client handles [KindTransfer].
 	FeatureTransfer = "transfer"
+	// FeatureRefresh says that the client answers [KindToken].
+	FeatureRefresh = "refresh"
 )
 
 const (
@@ -84,6 +86,8 @@ type Parameters struct {
 	CanReplay bool
 	// Cursor is a result of [Cursor.Encode]. Unless empty, it requires Session and CanReplay, and excludes Ticket.
 	Cursor string
+	// CanRefreshToken is [FeatureRefresh]. It requires CanTransfer.
+	CanRefreshToken bool
 }
 
 // AddToQuery sets the parameters that are not zero.
@@ -98,6 +102,9 @@ func (p Parameters) AddToQuery(query url.Values) {
 		query.Set(FeaturesParameter, FeatureTransfer+","+FeatureReplay)
 	} else if p.CanTransfer {
 		query.Set(FeaturesParameter, FeatureTransfer)
+	}
+	if p.CanRefreshToken {
+		query.Set(FeaturesParameter, query.Get(FeaturesParameter)+","+FeatureRefresh)
 	}
 	if p.Cursor != "" {
 		query.Set(CursorParameter, p.Cursor)
@@ -130,6 +137,7 @@ func parseParameters(query url.Values) (Parameters, error) {
 		CanTransfer: slices.Contains(features, FeatureTransfer),
 	}
 	p.CanReplay = p.CanTransfer && slices.Contains(features, FeatureReplay)
+	p.CanRefreshToken = p.CanTransfer && slices.Contains(features, FeatureRefresh)
 	if query.Has(SessionParameter) {
 		if err := CheckSessionID(p.Session); err != nil {
 			return Parameters{}, err

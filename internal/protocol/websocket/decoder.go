@@ -106,7 +106,7 @@ func (d *Decoder) Decode(data []byte) (message Message, rest []byte, err *Error)
 		if len(data) == 0 {
 			return Message{}, nil, nil
 		}
-		header, size := parseHeader(data)
+		header, size := ParseHeader(data)
 		if size > 0 && header.Fin && uint64(header.Length) <= uint64(len(data)-size) {
 			if err := d.checkHeader(header); err != nil {
 				return Message{}, nil, err
@@ -137,7 +137,7 @@ func (d *Decoder) Decode(data []byte) (message Message, rest []byte, err *Error)
 func (d *Decoder) readHeader(data []byte) (rest []byte, err *Error) {
 	p := d.partial
 	copied := copy(p.headerBytes[p.headerSize:], data)
-	header, size := parseHeader(p.headerBytes[:p.headerSize+copied])
+	header, size := ParseHeader(p.headerBytes[:p.headerSize+copied])
 	if size == 0 {
 		p.headerSize += copied
 		return nil, nil
@@ -240,8 +240,8 @@ func unmaskPayload(header ws.Header, payload []byte, offset int) {
 	}
 }
 
-// parseHeader returns the header at the start of data and its size, which is 0 if data is too short.
-func parseHeader(data []byte) (header ws.Header, size int) {
+// ParseHeader returns the header at the start of data and its size, which is 0 if data is too short.
+func ParseHeader(data []byte) (header ws.Header, size int) {
 	if len(data) < ws.MinHeaderSize {
 		return header, 0
 	}

@@ -104,7 +104,7 @@ func FuzzDecoder(f *testing.F) {
 		require.Equal(t, expected, messages)
 
 		if expectedHeader, err := ws.ReadHeader(strings.NewReader(input)); err == nil {
-			header, _ := parseHeader([]byte(input))
+			header, _ := ParseHeader([]byte(input))
 			require.Equal(t, expectedHeader, header)
 		}
 	})

@@ -23,7 +23,7 @@ func (d *Decoder) NewFrameScanner() FrameScanner {
 	case !p.header.OpCode.IsControl():
 		return FrameScanner{skippedSize: uint64(p.header.Length) - uint64(p.offset)}
 	default:
-		_, headerSize := parseHeader(p.headerBytes[:])
+		_, headerSize := ParseHeader(p.headerBytes[:])
 		pending := slices.Concat(p.headerBytes[:headerSize], p.control)
 		unmaskPayload(p.header, pending[headerSize:], 0) // This restores the mask, which is an XOR.
 		return FrameScanner{pending: pending}
@@ -43,7 +43,7 @@ func (s *FrameScanner) ScanData(data []byte, onFrame func(opcode Opcode, payload
 			return
 		}
 		s.pending, data = append(s.pending, data[0]), data[1:]
-		switch header, size := parseHeader(s.pending); {
+		switch header, size := ParseHeader(s.pending); {
 		case size == 0:
 		case !header.OpCode.IsControl() || uint64(header.Length) > ws.MaxControlFramePayloadSize:
 			s.skippedSize, s.pending = uint64(header.Length), s.pending[:0]

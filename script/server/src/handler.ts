@@ -102,6 +102,11 @@ export interface Handler {
   onOpen?(object: RoomObject, socket: Socket, request: RoomRequest): TurnResult;
   /** An exception closes the socket. */
   onFrame?(object: RoomObject, socket: Socket, frame: Frame): TurnResult;
+  /**
+   * Gets the socket's request with the claims of a new token. An exception closes the socket. It must be a method, and not a field.
+   * Without it, a token with other claims makes the client reconnect.
+   */
+  onToken?(object: RoomObject, socket: Socket, request: RoomRequest): TurnResult;
   onClose?(object: RoomObject, socket: Socket, status: CloseStatus): TurnResult;
   /** Authorizes a socket for the child with this name, and may create that child. Without it, children accept no sockets. */
   onChildOpen?(object: RoomObject, name: string, request: RoomRequest): TurnResult;

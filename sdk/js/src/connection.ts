@@ -16,7 +16,7 @@ export class Connection {
   /** Set once the providers have returned. */
   transport?: WebSocket & { terminate?: () => void };
   /** Set once the room has accepted the connection. */
-  accepted?: { time: number; maxFrameSize: number };
+  accepted?: { time: number; maxFrameSize: number; refreshesToken?: boolean };
   /** Set from a welcome with `replayed` until the replay, before which the connection does not count as accepted. */
   replayWelcome?: protocol.Welcome;
   /** Set from an epoch message until the next data is sent. */
@@ -73,7 +73,8 @@ export class Dialer {
     const { token } = this.#settings;
     if (token) setParameter(url, protocol.TOKEN_PARAMETER, typeof token === "string" ? token : await token());
     setParameter(url, protocol.ATTEMPT_PARAMETER, String(attemptIndex + 1));
-    setParameter(url, protocol.FEATURES_PARAMETER, protocol.FEATURES);
+    const features = typeof token === "function" ? `${protocol.FEATURES},${protocol.REFRESH_FEATURE}` : protocol.FEATURES;
+    setParameter(url, protocol.FEATURES_PARAMETER, features);
     if (sessionId) setParameter(url, protocol.SESSION_PARAMETER, sessionId);
     if (ticket) setParameter(url, protocol.TRANSFER_PARAMETER, ticket);
     if (cursor) setParameter(url, protocol.CURSOR_PARAMETER, cursor);

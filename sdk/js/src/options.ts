@@ -13,7 +13,7 @@ export type WebSocketConstructor = new (url: string, protocols: string[]) => unk
 export interface RoomSocketOptions {
   /** Default: the global `WebSocket`, which Node 20 lacks. */
   WebSocket?: WebSocketConstructor;
-  /** The query parameter `token`. A function is called for each attempt, also for those of a transfer. */
+  /** The query parameter `token`. A function is called for each attempt, also for those of a transfer, and before a token expires. */
   token?: string | (() => string | Promise<string>);
   /** Decides whether to reconnect after an application's close code, 3000 to 4999. Default: never. */
   shouldReconnect?: (status: CloseStatus) => boolean;

@@ -9,6 +9,7 @@ export const FEATURES_PARAMETER = "roomd_features";
 export const TRANSFER_PARAMETER = "roomd_transfer";
 export const CURSOR_PARAMETER = "roomd_cursor";
 export const FEATURES = "transfer,replay";
+export const REFRESH_FEATURE = "refresh";
 export const TOKEN_PARAMETER = "token";
 export const PING = "p";
 
@@ -21,6 +22,7 @@ const MAX_CLOSE_REASON_SIZE = 123;
 
 const DATA = "m";
 const VOLATILE = "v";
+const TOKEN = "r";
 const textEncoder = new TextEncoder();
 const scratchBuffer = new Uint8Array(64 << 10);
 
@@ -33,6 +35,7 @@ export interface Welcome {
   transferred?: boolean;
   connection?: string;
   replayed?: boolean;
+  refreshes_token?: boolean;
 }
 
 export interface TransferRequest {
@@ -49,6 +52,7 @@ export type ServerMessage =
   | { kind: "transfer"; request: TransferRequest }
   | { kind: "end"; payload: string }
   | { kind: "pong" }
+  | { kind: "token-request" }
   | { kind: "unknown" };
 
 export interface DataFrame {
@@ -100,6 +104,10 @@ export function encodeEpochEcho(epoch: number): string {
   return `${PING}e${epoch}`;
 }
 
+export function encodeToken(token: string): string {
+  return TOKEN + token;
+}
+
 /** Returns the first message after a transfer. It omits an `endPayload` that the gateway would refuse. */
 export function encodeSwitch(endPayload: string, maxFrameSize: number): string {
   return `s${endPayload.length > maxFrameSize ? "" : endPayload}`;
@@ -130,6 +138,8 @@ export function decodeMessage(message: string | ArrayBuffer): ServerMessage {
       return { kind: "transfer", request: JSON.parse(body) as TransferRequest };
     case "x":
       return { kind: "end", payload: body };
+    case TOKEN:
+      return { kind: "token-request" };
     case "q":
       return { kind: "pong" };
     default:

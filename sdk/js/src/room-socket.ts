@@ -127,6 +127,19 @@ export class RoomSocket extends RoomEventTarget {
     return true;
   }
 
+  /**
+   * Presents the result of the function `options.token` on the open connection, so that the room sees its claims before
+   * any later message. Without such a connection it does nothing, because the next attempt calls that function.
+   * The socket also does this by itself, when the gateway asks before an expiry.
+   */
+  async refreshToken(): Promise<void> {
+    const getToken = this.#settings.token;
+    if (typeof getToken !== "function" || !this.#connection?.accepted?.refreshesToken) return;
+    const token = await getToken();
+    const { transport, accepted } = this.#connection ?? {};
+    if (accepted?.refreshesToken && !this.#hasSentClose && !this.#transfer.isSwitching) transport?.send(protocol.encodeToken(token));
+  }
+
   /** Stops reconnecting. An open connection first completes the pending sends; without one they are rejected. */
   close(code: number = protocol.CLOSE_NORMAL, reason = ""): void {
     const status = { code, reason };
@@ -204,6 +217,9 @@ export class RoomSocket extends RoomEventTarget {
         connection.epochEcho = protocol.encodeEpochEcho(message.epoch);
         this.#raiseEpoch(message.epoch);
         break;
+      case "token-request":
+        this.refreshToken().catch((error: unknown) => this.emitEvent("error", { error })); // The gateway asks again.
+        break;
       case "transfer":
         if (!this.#hasSentClose) this.#transfer.handleRequest(message.request);
         break;
@@ -245,7 +261,7 @@ export class RoomSocket extends RoomEventTarget {
     this.#epoch = welcome.epoch;
 
     clearTimeout(this.#timer);
-    connection.accepted = { time: performance.now(), maxFrameSize: welcome.max_frame_size };
+    connection.accepted = { time: performance.now(), maxFrameSize: welcome.max_frame_size, refreshesToken: welcome.refreshes_token };
     this.#startLivenessChecks(connection);
     this.#flushBuffer();
     if (hasExpired) this.emitEvent("expire", {});
@@ -257,7 +273,7 @@ export class RoomSocket extends RoomEventTarget {
     const openTime = this.#connection?.accepted?.time ?? performance.now();
     this.#connection = candidate;
     candidate.listener = (event) => this.#handleEvent(event);
-    candidate.accepted = { time: openTime, maxFrameSize: welcome.max_frame_size };
+    candidate.accepted = { time: openTime, maxFrameSize: welcome.max_frame_size, refreshesToken: welcome.refreshes_token };
     this.#startLivenessChecks(candidate);
     this.#buffer.acknowledgeMessages(welcome.committed);
     this.#buffer.requeueForSameSocket();

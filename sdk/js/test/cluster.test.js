@@ -161,6 +161,19 @@ test("only the same subject resumes a session, and an invalid token is terminal"
   assert.equal((await once(client.socket, "close"))[0].code, 1008);
 });
 
+test("refreshToken keeps the connection, unless the subject differs", async (t) => {
+  const room = "recorder/refreshed";
+  let subject = "owner";
+  const { socket, events } = await joinRoom(t, { room, token: () => cluster.issueToken(subject, room) });
+  await socket.refreshToken();
+  await socket.send("record");
+  assert.deepEqual(events.reconnecting, []);
+
+  subject = "other";
+  await socket.refreshToken();
+  await assert.rejects(socket.send("refused"), { code: "closed", message: /1008.*subject/ });
+});
+
 test("close completes the pending sends", async (t) => {
   const { socket } = await joinRoom(t);
   const sends = Array.from({ length: 12 }, () => socket.send(new ArrayBuffer(500_000)));

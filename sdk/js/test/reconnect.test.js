@@ -55,7 +55,7 @@ test("providers run for each attempt, and one that throws or hangs is retried", 
   assert.equal(client.events.error[0].error.message, "offline");
   await client.advanceTime(100);
   await client.advanceTime(25_300);
-  const expectedUrl = `${ROOM_URL}?attempt=2&token=a%26b&roomd_attempt=3&roomd_features=transfer%2Creplay`;
+  const expectedUrl = `${ROOM_URL}?attempt=2&token=a%26b&roomd_attempt=3&roomd_features=transfer%2Creplay%2Crefresh`;
   assert.deepEqual(client.transports.map((transport) => transport.url), [expectedUrl]);
 });
 

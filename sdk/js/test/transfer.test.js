@@ -55,8 +55,8 @@ test("a candidate has the next URL, a fresh token, the next attempt number and t
   client.receiveMessage(encodeRequest("a&b"));
   await client.advanceTime(0);
   const [old, candidate] = client.transports;
-  assert.equal(old.url, `${url(0)}&token=token-1&roomd_attempt=1&roomd_features=transfer%2Creplay`);
-  assert.equal(candidate.url, `${url(1)}&token=token-2&roomd_attempt=2&roomd_features=transfer%2Creplay&roomd_session=id&roomd_transfer=a%26b`);
+  assert.equal(old.url, `${url(0)}&token=token-1&roomd_attempt=1&roomd_features=transfer%2Creplay%2Crefresh`);
+  assert.equal(candidate.url, `${url(1)}&token=token-2&roomd_attempt=2&roomd_features=transfer%2Creplay%2Crefresh&roomd_session=id&roomd_transfer=a%26b`);
   assert.equal(client.socket.url, url(0));
   completeTransfer({ old, candidate });
   assert.equal(client.socket.url, url(1));

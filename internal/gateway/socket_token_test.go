@@ -1,0 +1,110 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/gateway/hocuspocus"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/subprotocol"
+)
+
+// signClaims returns a token for all rooms. It lasts ten minutes of virtual time from its verification.
+func signClaims(t *testing.T, overrides jwt.MapClaims) string {
+	claims := jwt.MapClaims{"sub": "ada", "room_prefixes": []string{"board/", "document/"}, "exp": time.Now().Add(10 * time.Minute).Unix()}
+	maps.Copy(claims, overrides)
+	token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(tokenSecret)
+	require.NoError(t, err)
+	return token
+}
+
+func (c documentCluster) openRefreshingSession(t *testing.T) *client {
+	client := c.dialSocket(testRoom+"?roomd_attempt=1&roomd_features=transfer,refresh&token="+signClaims(t, nil), subprotocol.Name)
+	c.RunFor(time.Second)
+	require.Contains(t, client.messages[0], `"refreshes_token":true`)
+	return client
+}
+
+func TestSessionIsAskedForATokenUntilItExpires(t *testing.T) {
+	c := startDocumentCluster(t, Config{})
+	client := c.openRefreshingSession(t)
+	c.RunFor(8 * time.Minute)
+	require.NotContains(t, client.messages, "r")
+	c.RunFor(90 * time.Second)
+	require.Contains(t, client.messages, "r")
+	client.sendText("r" + signClaims(t, jwt.MapClaims{"jti": "2", "iat": 2}))
+	c.RunFor(10 * time.Minute)
+	require.False(t, client.isClosed())
+	assert.Equal(t, []string{"open"}, c.host.getLastAttachment().describeEvents(), "equal claims must not wake a room without OnToken")
+	c.RunFor(40 * time.Second)
+	assert.Equal(t, closeTokenExpired.reason, client.reason)
+}
+
+func TestNewClaimsReachTheRoomBetweenItsFrames(t *testing.T) {
+	c := startDocumentCluster(t, Config{})
+	client := c.openRefreshingSession(t)
+	client.sendText("mbefore", "r"+signClaims(t, jwt.MapClaims{"role": "viewer"}), "mafter")
+	c.RunFor(time.Second)
+	a := c.host.getLastAttachment()
+	require.Equal(t, []string{"open", "before", "", "after"}, a.describeEvents())
+	assert.Contains(t, string(a.events[2].Request.Claims), "viewer")
+	assert.NotEqual(t, a.events[0].Request.ClaimsDigest, a.events[2].Request.ClaimsDigest)
+	assert.Contains(t, client.messages, "a2", "a token is not numbered")
+}
+
+func TestInvalidNewTokenClosesBeforeLaterFrames(t *testing.T) {
+	c := startDocumentCluster(t, Config{})
+	for reason, token := range map[string]string{
+		"subject of the socket":    signClaims(t, jwt.MapClaims{"sub": "bob"}),
+		"do not include this room": signClaims(t, jwt.MapClaims{"room_prefixes": []string{}}),
+		"expired":                  signClaims(t, jwt.MapClaims{"exp": 1000}),
+		"above the limit":          strings.Repeat("x", 17<<10),
+		`claim "sub"`:              "",
+	} {
+		client := c.openRefreshingSession(t)
+		client.sendText("r"+token, "mrefused")
+		c.expectClose(client, protocol.ClosePolicyViolation, reason)
+		assert.NotContains(t, c.host.getLastAttachment().describeEvents(), "refused")
+	}
+}
+
+func TestExpiryEndsOnlyItsOwnDocument(t *testing.T) {
+	c := startDocumentCluster(t, Config{})
+	client := c.openSocket("document?color=red")
+	client.sendProviderMessage("0", hocuspocus.TypeToken, signClaims(t, nil))
+	client.sendProviderMessage("1", hocuspocus.TypeToken, signClaims(t, nil))
+	c.RunFor(9*time.Minute + 10*time.Second)
+	require.ElementsMatch(t, []string{encodeProviderMessage("0", hocuspocus.TypeToken), encodeProviderMessage("1", hocuspocus.TypeToken)}, client.messages)
+	client.sendProviderMessage("0", hocuspocus.TypeToken, signClaims(t, jwt.MapClaims{"exp": time.Now().Unix()}))
+	client.sendProviderMessage("1", hocuspocus.TypeToken, signClaims(t, nil))
+	c.RunFor(5 * time.Minute)
+	assert.False(t, client.isClosed())
+	assert.Contains(t, client.messages[len(client.messages)-1], `1008: not authorized: claim "exp"`)
+	refresh := c.findAttachment(1).events[2]
+	assert.Equal(t, []string{"ada", "color=red", ""}, []string{refresh.Request.Subject, refresh.Request.Query, string(refresh.Payload)})
+	assert.False(t, slices.ContainsFunc(refresh.Request.Header, func(field protocol.HeaderField) bool { return field.Name == "Authorization" }))
+}
+
+func TestSocketThatCannotBeAskedClosesOnlyWithCloseExpiredSockets(t *testing.T) {
+	for _, closesExpired := range []bool{false, true} {
+		c := startDocumentCluster(t, Config{CloseExpiredSockets: closesExpired})
+		query := "?token=" + signClaims(t, nil)
+		anonymous, clients := c.openSocket(testRoom), []*client{c.openSocket(testRoom + query), c.openAndSend("document/a"+query, "text")}
+		clients[1].Send([]byte{0, 0, 1, 0}, true)
+		c.RunFor(10 * time.Minute)
+		assert.False(t, clients[0].isClosed() || clients[1].isClosed())
+		c.RunFor(time.Minute)
+		for _, client := range clients {
+			assert.Equal(t, closesExpired, client.reason == closeTokenExpired.reason)
+			assert.Empty(t, client.messages)
+		}
+		assert.False(t, anonymous.isClosed())
+	}
+}
