@@ -211,8 +211,8 @@ func (r *Room) checkPause(s *socket, record *Record) {
 		gatewayDowntime := r.gatewayDowntimes[s.gateway]
 		wait := end - min(start, end) - deduction - gatewayDowntime.sumOverlap(start, end)
 		connectedWait := wait - s.pathDowntime.sumOverlapOutside(gatewayDowntime, start, end)
-		// The other deductions may cover the same time as a shared delay, so they are not added to it.
-		if connectedWait > limit && end-start-s.findLongestSharedDelay(start, end) <= limit {
+		// The other deductions may cover the same time as a read delay or a shared delay, so they are not added to those.
+		if connectedWait > limit && min(record.Time-record.ReadDelay, end-s.findLongestSharedDelay(start, end))-start <= limit {
 			r.countExcusedSocket(s)
 		} else if connectedWait > limit {
 			message := fmt.Sprintf("socket %d stayed open for %v %s, limit %v", s.number, connectedWait.Round(time.Millisecond), description, limit)

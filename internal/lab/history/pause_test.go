@@ -22,6 +22,22 @@ func TestSharedDelayExcusesOnlyItsOwnLength(t *testing.T) {
 	}
 }
 
+func TestReadDelayExcusesOnlyAFrameThatArrivedInTime(t *testing.T) {
+	const edit, ack = "join 1; put 1 id=1 key=a value=1; ", "; ack 1 id=1 version=1 epoch=2 "
+	for script, isExcused := range map[string]bool{
+		edit + "wait 4s" + ack + "read_delay_ms=2000":                                  true,
+		edit + "wait 4s" + ack + "read_delay_ms=1500":                                  false,
+		edit + "wait 4s; shared-delay 1 age_ms=1500" + ack + "read_delay_ms=1500":      false,
+		edit + "wait 5s" + ack + "read_delay_ms=2000 transfer_seconds=2":               false,
+		edit + "wait 4s; close 1 code=1013 detail=handoff_timeout read_delay_ms=2000":  true,
+		edit + "path-down 1; wait 1s; path-up 1; wait 3s" + ack + "read_delay_ms=1000": false,
+	} {
+		report := Check(parseScript(t, script), Options{})
+		assert.Equal(t, isExcused, report.Err() == nil, script)
+		assert.Equal(t, isExcused, report.ExcusedSocketCount == 1, script)
+	}
+}
+
 func TestLongPauseListsTheEventsOfItsPathAndSamplesExcuseNothing(t *testing.T) {
 	room := NewRoom("room", Options{}, func(*Edit) {})
 	for _, record := range parseScript(t, `join 1; path-sample 1; put 1 id=1 key=a value=1; path-down 1; wait 5s; handoff-end 1 epoch=2;

@@ -187,6 +187,8 @@ type Record struct {
 	// RecorderStall is how long the recorder itself was too busy to read, since the
 	// socket's previous frame with a version. It does not count against time limits.
 	RecorderStall time.Duration `json:"recorder_stall_ns,omitempty"`
+	// ReadDelay is how long a frame or close had been in the recorder's kernel at Time, at least. It can overlap RecorderStall.
+	ReadDelay time.Duration `json:"read_delay_ns,omitempty"`
 	// SocketStalls replaces the RecorderStall of a KindEnd for the sockets that it lists, by their numbers.
 	SocketStalls map[int]time.Duration `json:"socket_stalls_ns,omitempty"`
 	// TransferDuration is the time from a received frame's first bytes to its last, and

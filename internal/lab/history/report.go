@@ -96,7 +96,7 @@ type Report struct {
 	ResumeCount int `json:"resume_count,omitempty"`
 	// CutOffSocketCount counts the sockets that exceeded a time limit only because of a [KindPathDown] interval.
 	CutOffSocketCount int `json:"cut_off_socket_count"`
-	// ExcusedSocketCount counts the sockets that exceeded a time limit only because of a [KindSharedDelay].
+	// ExcusedSocketCount counts the sockets that exceeded a time limit only because of a [KindSharedDelay] or a [Record.ReadDelay].
 	ExcusedSocketCount int `json:"excused_socket_count"`
 	// LinearizedKeyCount counts the keys that the linearizability search decided,
 	// and SkippedKeyCount those that exceeded its budget.
@@ -185,7 +185,7 @@ func (r *Report) String() string {
 		fmt.Fprintf(&text, "Client-side outages: %d sockets waited beyond a limit while TCP could not reach their gateway.\n", r.CutOffSocketCount)
 	}
 	if r.ExcusedSocketCount > 0 {
-		fmt.Fprintf(&text, "Excused: %d sockets waited beyond a limit by no more than a delay that all routes of their generator shared.\n", r.ExcusedSocketCount)
+		fmt.Fprintf(&text, "Excused: %d sockets waited beyond a limit by no more than a delay that all routes of their generator shared, or that of its read.\n", r.ExcusedSocketCount)
 	}
 	if r.IncompleteRoomCount > 0 {
 		fmt.Fprintf(&text, "%d of %d rooms ended with frames missing but not yet overdue: %s.\n",

@@ -85,6 +85,8 @@ func setField(t testing.TB, record *Record, field string) {
 		record.MaxTransferGap = time.Duration(number) * time.Second
 	case "age_ms":
 		record.Age = time.Duration(number) * time.Millisecond
+	case "read_delay_ms":
+		record.ReadDelay = time.Duration(number) * time.Millisecond
 	case "slow":
 		record.IsSlowReader = true
 	default:

@@ -16,6 +16,8 @@ const (
 	minBackoff     = 200 * time.Millisecond
 	maxBackoff     = 4 * time.Second
 	stableDuration = 5 * time.Second
+	// maxDataAgeError is the longest tick of the kernel's clock for TCP.
+	maxDataAgeError = 10 * time.Millisecond
 )
 
 // client is one user of a room, with one socket at a time. This file has its
@@ -96,10 +98,22 @@ func (c *client) observeRecord(record *history.Record) {
 	record.Time, record.Socket = c.worker.getTime(), c.socketNumber
 	stallTotal := c.worker.stalls.getTotal(record.Time)
 	record.RecorderStall = stallTotal - c.stallTotal
+	record.ReadDelay = c.measureReadDelay(record)
 	if record.HasVersion() {
 		c.stallTotal = stallTotal
 	}
 	c.worker.queueRecord(c, record)
+}
+
+// measureReadDelay returns [history.Record.ReadDelay]. The stall meter misses that wait, because a loop
+// with thousands of ready sockets still runs its timers. Only a frame that follows a long wait costs a system call.
+func (c *client) measureReadDelay(record *history.Record) time.Duration {
+	socket, isWhiteboard := c.socket.(*whiteboardSocket)
+	if !isWhiteboard || !record.HasVersion() && record.Kind != history.KindClose || !c.path.hasSample {
+		return 0
+	}
+	c.path.hasSample = false
+	return max(socket.GetDataAge()-maxDataAgeError, 0)
 }
 
 func (c *client) dialGateway() {

@@ -80,6 +80,8 @@ type pathMonitor struct {
 	// ackedSendTime is a time before which all that the socket sent counts as acknowledged.
 	ackedSendTime                         time.Duration
 	isPingPending, isDown, isInputDelayed bool
+	// hasSample says that the socket has waited for minProbedWait since its last frame with a version.
+	hasSample bool
 }
 
 // requestWrite says that the requests that were sent before time end at endOffset of the TCP stream.
@@ -191,6 +193,7 @@ func (m *pathMonitor) recordSample(status env.TCPStatus, isInBackoff bool, now t
 		return
 	}
 	m.nextSampleTime = now + pathSampleInterval
+	m.hasSample = true
 	m.observe(&history.Record{Kind: history.KindPathSample, Detail: fmt.Sprintf(
 		"unacknowledged_bytes=%d retransmission_timeout=%v unresponsive=%v data_age=%v out_of_order=%d route_in_backoff=%t ping_pending=%t",
 		status.WrittenBytes-min(status.AckedBytes, status.WrittenBytes), status.RetransmissionTimeout, status.UnresponsiveDuration,

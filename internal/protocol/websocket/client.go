@@ -51,6 +51,7 @@ const maxQueuedSize = 16 << 10
 // Client runs the codec on a connection of an event loop, for the load
 // generator, the simulator and tests. It answers pings and Close frames.
 type Client struct {
+	finalDataAge      time.Duration // as of the end of the connection
 	loop              env.Loop
 	conn              env.Conn
 	transport         *countingConn    // conn without TLS
@@ -126,6 +127,11 @@ func (c *Client) GetTransfer() (duration, maxGap time.Duration) {
 	return c.transfer.duration, c.transfer.maxGap
 }
 
+// GetDataAge returns for how long the kernel has had all that the running OnMessage or OnClose call reports, at least.
+func (c *Client) GetDataAge() time.Duration {
+	return max(c.finalDataAge, env.GetTCPStatus(c.conn).DataAge)
+}
+
 // Send writes a data message. It must not be called before OnOpen.
 func (c *Client) Send(payload []byte, isBinary bool) { c.writeFrame(GetDataOpcode(isBinary), payload) }
 
@@ -184,6 +190,7 @@ func (c *Client) Flush() {
 func (c *Client) finishConnection(code protocol.CloseCode, reason string, err error) {
 	handler := c.handler
 	c.handler = nil
+	c.finalDataAge = env.GetTCPStatus(c.conn).DataAge
 	c.conn.Close()
 	handler.OnClose(code, reason, err)
 }
