@@ -141,6 +141,13 @@ func (a handlerAdapter) OnMessageFailure(object engine.Object, failure engine.Me
 	return false, nil
 }
 
+func (a handlerAdapter) OnCopyResult(object engine.Object, result engine.CopyResult) (hasMethod bool, err error) {
+	if handler, hasMethod := a.handler.(CopyResultHandler); hasMethod {
+		return true, handler.OnCopyResult(Object(object), CopyResult(result))
+	}
+	return false, nil
+}
+
 func (r Recipients) toEngine() engine.Recipients {
 	return engine.Recipients{Tags: r.Tags, Except: engine.Socket(r.Except)}
 }

@@ -17,6 +17,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [Running turns on all cores](turn-scheduler.md)
 - [Splitting the host's room](room-parts.md)
 - [Messages between rooms](room-messages.md)
+- [Copying and restoring rooms](room-copies.md)
 - [Failed migrations](failed-migrations.md)
 - [A turn for each migration](migration-turns.md)
 - [Migrating in steps, and reverting a schema](schema-changes.md)

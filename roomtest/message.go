@@ -22,12 +22,12 @@ type group struct {
 type pendingMessage struct {
 	protocol.RoomMessage
 	retryTime time.Time
-	// failure is nil until the receiver has rejected the message.
+	// failure is nil until the receiver has rejected the message, or has finished its copy.
 	failure *protocol.MessageOutcome
 }
 
 // AddRoom returns an empty room with the address TYPE/id. It shares the clock of r and the disturbances of [Run].
-// Messages between such rooms are delivered before the call that caused them returns, and retried by [Room.AdvanceClock].
+// Messages and copies between such rooms are delivered before the call that caused them returns, and retried by [Room.AdvanceClock].
 func (r *Room) AddRoom(roomType *roomd.Type, id string) *Room {
 	r.t.Helper()
 	if address := protocol.RoomID(roomType.Name + "/" + id); r.group.findRoom(address) != nil {
@@ -38,7 +38,7 @@ func (r *Room) AddRoom(roomType *roomd.Type, id string) *Room {
 	return room
 }
 
-// PendingMessage is a call of [roomd.Object.SendMessage] that has no outcome yet.
+// PendingMessage is a call of [roomd.Object.SendMessage] that has no outcome yet, or a copy, with the address of its target and no data.
 type PendingMessage struct {
 	Address string
 	Data    []byte
@@ -96,7 +96,10 @@ func (g *group) deliverMessage(message *pendingMessage) {
 	if message.failure != nil {
 		outcome = sender.runMessageEvent(app.MessageEvent{Failure: &app.MessageFailure{MessageRef: reference, Outcome: *message.failure}})
 	} else {
-		outcome = receiver.runMessageEvent(app.MessageEvent{Delivery: &protocol.MessageDelivery{Message: message.RoomMessage}, IsVerified: true})
+		delivery := &protocol.MessageDelivery{Message: message.RoomMessage}
+		if outcome = receiver.runMessageEvent(app.MessageEvent{Delivery: delivery, IsVerified: true}); outcome.Status == protocol.MessageCopying {
+			outcome = receiver.receiveCopy(delivery)
+		}
 		if outcome.Status == protocol.MessageHandled {
 			sender.runMessageEvent(app.MessageEvent{Handled: []app.MessageRef{reference}})
 		}

@@ -43,6 +43,8 @@ type Room struct {
 	failures   []error
 	// lastMessageID is that of the last message that the room has sent.
 	lastMessageID protocol.MessageID
+	// schema is the highest of the room's stored objects.
+	schema uint32
 
 	sessionCount         int
 	disconnectedSessions map[*session]bool
@@ -229,6 +231,7 @@ func (r *Room) recordFailure(_ []string, attribute slog.Attr) slog.Attr {
 func (r *Room) runTurn(event app.Event) *app.Effects {
 	effects := r.host.RunSingleTurn(event)
 	r.gateway.deliverEffects(effects)
+	r.schema = max(r.schema, effects.RequiredSchema)
 	r.addMessages(effects.Messages.Sent)
 	r.deleteReceipts(effects.Messages.IdleReceipts)
 	for disconnected := range r.disconnectedSessions {

@@ -18,6 +18,7 @@ func (r *Room) Revert(previous *roomd.Type) (isReverted bool) {
 	failureCount := len(r.failures)
 	r.runEvent(app.Event{Kind: app.EventRevert, Schema: previous.Schema})
 	if isReverted = len(r.failures) == failureCount; isReverted {
+		r.schema = min(r.schema, previous.Schema)
 		r.Deploy(previous)
 	}
 	return isReverted

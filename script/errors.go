@@ -21,6 +21,8 @@ var errorCodes = []struct {
 	{roomd.ErrMessageRejected, "MessageRejected"},
 	{roomd.ErrMessageUnconfirmed, "MessageUnconfirmed"},
 	{roomd.ErrMessagesUnavailable, "MessagesUnavailable"},
+	{roomd.ErrTargetExists, "TargetExists"},
+	{roomd.ErrCopyUnconfirmed, "CopyUnconfirmed"},
 }
 
 func findErrorCode(err error) string {

@@ -168,6 +168,10 @@ func (h *handler) OnMessageFailure(object roomd.Object, failure roomd.MessageFai
 	return h.callMethod(object, nil, "onMessageFailure", failure.Address, failure.Data, describeError(failure.Err))
 }
 
+func (h *handler) OnCopyResult(object roomd.Object, result roomd.CopyResult) error {
+	return h.callMethod(object, nil, "onCopyResult", result.Address, result.IsRestore, describeError(result.Err))
+}
+
 func convertFrame(frame roomd.Frame) any {
 	if frame.Binary {
 		return frame.Data

@@ -114,6 +114,8 @@ func (r *runtime) listObjectMethods() map[string]func(roomd.Object, args) (any, 
 			return int(id), err
 		},
 		"sendMessage": func(o roomd.Object, a args) (any, error) { return nil, o.SendMessage(a.GetString(0), a.GetBytes(1)) },
+		"copyTo":      func(o roomd.Object, a args) (any, error) { return nil, o.CopyTo(a.GetString(0)) },
+		"restoreFrom": func(o roomd.Object, a args) (any, error) { return nil, o.RestoreFrom(a.GetString(0)) },
 	}
 }
 

@@ -119,3 +119,29 @@ func TestMessagesReachAnotherRoom(t *testing.T) {
 	client.SendText("inbox/other/missing")
 	require.Equal(t, []string{"inbox/other/missing MessageRejected"}, client.ReceiveText())
 }
+
+func TestRoomIsCopiedAndRestored(t *testing.T) {
+	_, types := loadProgram(t, `export default {
+		note: class {
+			constructor(room) { this.text = room.storage.getText("text") ?? ""; }
+			onOpen(room, socket) { socket.send("text " + this.text); }
+			onFrame(room, socket, frame) {
+				if (frame === "save") room.copyTo("note/v1");
+				else if (frame === "restore") room.restoreFrom("note/v1");
+				else room.storage.put("text", (this.text = frame));
+			}
+			onCopyResult(room, { address, isRestore, error }) {
+				this.text += " " + [address, isRestore, error?.code];
+				room.broadcast(this.text);
+			}
+		},
+	};`, Options{})
+	room := roomtest.New(t, types[0])
+	room.AddRoom(types[0], "v1")
+	client := room.Connect()
+	for _, frame := range []string{"first", "save", "second", "save", "restore"} {
+		client.SendText(frame)
+	}
+	require.Equal(t, []string{"text ", "first note/v1,false,", "second note/v1,false,TargetExists"}, client.ReceiveText())
+	require.Equal(t, []string{"text first note/v1,true,"}, room.Connect().ReceiveText())
+}

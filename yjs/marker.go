@@ -59,7 +59,7 @@ func computeMarkerLength(address string) uint64 {
 	return minMarkerLength + uint64(crc32.ChecksumIEEE([]byte(address)))%minMarkerLength
 }
 
-// loadMarker replaces the marker of a document that has been restored.
+// loadMarker replaces the marker of a document that has been restored or copied.
 func loadMarker(object roomd.Object, store *docstore.Store) (m marker, err error) {
 	roomID, history := engine.Object(object).DescribeRoom()
 	address := object.TypeName() + "/" + object.RoomID() + "/" + object.Path()
@@ -68,6 +68,11 @@ func loadMarker(object roomd.Object, store *docstore.Store) (m marker, err error
 	if object.Path() != "" {
 		m.addressLengths[1] = computeMarkerLength(roomID.Type() + "/" + address)
 	}
+	var isCopy bool
+	_ = engine.Object(object).WriteAsMigration(func() error {
+		isCopy = engine.Object(object).TakeCopyMark()
+		return nil
+	})
 	value, err := object.Storage().Get(markerKey)
 	if value == nil {
 		m.loadVisit(object)
@@ -91,8 +96,13 @@ func loadMarker(object roomd.Object, store *docstore.Store) (m marker, err error
 	switch origin := m.findRestore(storedEpoch, epoch, &history); {
 	case reader.Err != nil:
 		err = reader.Err
+	case isCopy:
+		err = engine.Object(object).WriteAsMigration(func() error {
+			return m.replaceAfterRestore(object, store, originRestore, rand.Uint32(), engine.Object(object).GetPosition())
+		})
 	case origin != originCreation:
-		err = engine.Object(object).WriteAsMigration(func() error { return m.replaceAfterRestore(object, store, origin) })
+		client, position := selectRestoredMarker(object, m.Client)
+		err = engine.Object(object).WriteAsMigration(func() error { return m.replaceAfterRestore(object, store, origin, client, position) })
 	case measureEpochGap(storedEpoch, epoch, &history) >= protocol.RestoreEpochGap/2: // Moves must not add up to a restore.
 		err = engine.Object(object).WriteAsMigration(func() error { return m.saveClient(object) })
 	}

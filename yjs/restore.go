@@ -57,10 +57,11 @@ func (m *marker) findRestore(storedEpoch, epoch protocol.Epoch, history *protoco
 }
 
 // replaceAfterRestore starts a new lifetime, and makes the backup's marker a part of the content.
-func (m *marker) replaceAfterRestore(object roomd.Object, store *docstore.Store, origin markerOrigin) error {
+func (m *marker) replaceAfterRestore(
+	object roomd.Object, store *docstore.Store, origin markerOrigin, client uint32, position protocol.RoomPosition,
+) error {
 	previous := *m
 	m.origin = origin
-	client, position := selectRestoredMarker(object, previous.Client)
 	if err := m.assignClient(object, client, position); err != nil {
 		return err
 	}

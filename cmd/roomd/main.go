@@ -15,7 +15,7 @@ import (
 func main() {
 	types := []*roomd.Type{whiteboard.Type, yjs.NewType(yjs.Options{})}
 	if chaos.IsProbeRequested() {
-		types = append(types, proberoom.Type, proberoom.MailboxType)
+		types = append(types, proberoom.Type, proberoom.MailboxType, proberoom.CopyableType)
 	}
 	if costlyroom.IsRequested() {
 		types = append(types, costlyroom.NewType(costlyroom.Spin))

@@ -46,8 +46,10 @@ type MessageEvent struct {
 	Delivery *protocol.MessageDelivery
 	// IsVerified says that the sender still stored that message after this room had found no receipt.
 	IsVerified bool
+	// Part is nil, or the next part of the copy that Delivery requests.
+	Part *CopyPart
 
-	// Failure reports a message of this room to the object that sent it, and deletes it.
+	// Failure reports a failed message or a finished copy of this room to the object that sent it, and deletes it.
 	Failure *MessageFailure
 
 	// Handled lists the room's messages that a settlement deletes.

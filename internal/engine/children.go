@@ -2,6 +2,7 @@ package engine
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"iter"
 	"strings"
@@ -86,6 +87,27 @@ func (o *objectState) findChildPrefix(name string) (prefix string, found bool) {
 	return o.prefix + descendantInfix + encodedID, found
 }
 
+// findObject loads the object at path, and constructs no instance. It returns nil if there is no such object.
+func (r *room) findObject(path string) (*objectState, error) {
+	object, err := r.loadObject(rootPrefix)
+	for name := range strings.SplitSeq(path, "/") {
+		if err != nil || path == "" {
+			break
+		}
+		if prefix, found := object.findChildPrefix(name); found {
+			object, err = r.loadObject(prefix)
+		} else {
+			err = ErrNotFound
+		}
+	}
+	if errors.Is(err, ErrNotFound) {
+		return nil, r.turn.failure
+	}
+	return object, err
+}
+
+func encodeChildID(id uint64) string { return string(binary.AppendUvarint(nil, id)) }
+
 func (o *objectState) createChild(typeName, name string) error {
 	r := o.room
 	if r.definition.childTypes[typeName] == nil {
@@ -104,7 +126,7 @@ func (o *objectState) createChild(typeName, name string) error {
 		return err
 	}
 	id := r.allocateID()
-	encodedID := string(binary.AppendUvarint(nil, id))
+	encodedID := encodeChildID(id)
 	r.putKey(nameKey, encodedID)
 	r.createObject(o.prefix+descendantInfix+encodedID, objectRecord{id: id, parentPrefix: o.prefix, name: name, typeName: typeName})
 	return r.turn.checkSize()

@@ -22,6 +22,9 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 		}
 		return nil
 	}
+	if r.continueInstallation(event, effects) {
+		return r.loadError
+	}
 	if event.Kind == app.EventRevert {
 		r.runRevertTurn(event, effects)
 		return r.loadError

@@ -44,7 +44,7 @@ func (d *entryDecoder) DecodeEntry(entry protocol.Entry) (any, error) {
 			Receiver: record.Receiver, ReceiverPath: record.ReceiverPath,
 			Size: len(record.Data), SendTime: time.UnixMilli(record.SendTime).UTC(),
 		}, err
-	case strings.HasPrefix(key, rootPrefix):
+	case key == app.RootRecordKey, d.objectPrefix != "" && strings.HasPrefix(key, rootPrefix): // Without a root, they are a staged copy.
 		return d.decodeObjectEntry(key, entry.Value)
 	}
 	return nil, nil

@@ -19,29 +19,29 @@ const layoutVersion = 1
 // The key space of a room. The room record sorts first and is read first, so its
 // read-ahead loads the whole of a small room. [app.IsObjectKey] and [app.IsVisitKey] depend on these prefixes.
 const (
-	roomKey      = "a"            // roomRecord
-	timerPrefix  = "b"            // + time + kind + subject: see timer
-	socketPrefix = "c"            // + gateway + stream + socket ID: socketRecord
-	rootPrefix   = app.RootPrefix // the prefix of the root object
+	roomKey      = app.RoomRecordKey // roomRecord
+	timerPrefix  = "b"               // + time + kind + subject: see timer
+	socketPrefix = "c"               // + gateway + stream + socket ID: socketRecord
+	rootPrefix   = app.RootPrefix    // the prefix of the root object
 
 	taskPrefix    = app.TaskKeyPrefix    // + task ID: taskRecord
 	sessionPrefix = app.SessionKeyPrefix // + hash of subject and session ID: sessionRecord
 
-	// message_send.go and message_receive.go use the keys of [app.IsMessageKey].
+	// message_send.go and message_receive.go use the keys of [app.IsMessageKey], and copy_staging.go has two more.
 
 	originPrefix   = "a\x03"               // + the first key of a socket that was rebound: its current key
 	deletionPrefix = app.DeletionKeyPrefix // + hash of a child's path, or nothing: protocol.LifetimeRecord
 )
 
 // The keys below an object's prefix. A child's prefix extends its parent's, so one
-// range deletion removes a subtree. It contains an ID that is never reused, so a
-// stored prefix cannot refer to a later child with the same name.
+// range deletion removes a subtree. It contains an ID that only a restore of an ancestor
+// reuses, so a stored prefix with an [objectRecord.id] cannot refer to a later child.
 const (
-	objectRecordInfix = "a"                 // objectRecord
-	childNameInfix    = app.ChildNameInfix  // + name: the child's ID, as a varint
-	tagInfix          = "c"                 // + tag length + tag + socket key: empty
-	dataInfix         = app.DataInfix       // + application key: application value
-	descendantInfix   = app.DescendantInfix // + child ID: the prefix of a child
+	objectRecordInfix = app.ObjectRecordInfix // objectRecord
+	childNameInfix    = app.ChildNameInfix    // + name: the child's ID, as a varint
+	tagInfix          = app.TagInfix          // + tag length + tag + socket key: empty
+	dataInfix         = app.DataInfix         // + application key: application value
+	descendantInfix   = app.DescendantInfix   // + child ID: the prefix of a child
 )
 
 type roomRecord struct {
@@ -56,6 +56,8 @@ type roomRecord struct {
 	latestCloseTime int64
 	// suspendedCount is the number of suspended sockets. It needs stored format 6.
 	suspendedCount uint64
+	// isInstallingCopy is explained in copy_installation.go. It needs stored format 6.
+	isInstallingCopy bool
 }
 
 func (r *roomRecord) VisitFields(c *wire.Codec) {
@@ -68,8 +70,11 @@ func (r *roomRecord) VisitFields(c *wire.Codec) {
 	if c.HasMore() {
 		wire.Int(c, &r.latestCloseTime)
 	}
-	if c.HasMoreIf(r.suspendedCount != 0) {
+	if c.HasMoreIf(r.suspendedCount != 0 || r.isInstallingCopy) {
 		wire.Uint(c, &r.suspendedCount)
+	}
+	if c.HasMoreIf(r.isInstallingCopy) {
+		wire.Bool(c, &r.isInstallingCopy)
 	}
 }
 
@@ -86,6 +91,8 @@ type objectRecord struct {
 	// cleanupStartTime, in Unix milliseconds, is when the current series of cleanup alarms began, or zero.
 	cleanupStartTime int64
 	conversion       conversion
+	// hasCopyMark is for [Object.TakeCopyMark]. It needs stored format 6.
+	hasCopyMark bool
 }
 
 func (r *objectRecord) VisitFields(c *wire.Codec) {
@@ -100,8 +107,11 @@ func (r *objectRecord) VisitFields(c *wire.Codec) {
 	if r.alarmTime != 0 && c.HasMore() {
 		wire.Int(c, &r.cleanupStartTime)
 	}
-	if c.HasMoreIf(r.conversion.isUnfinished()) {
+	if c.HasMoreIf(r.conversion.isUnfinished() || r.hasCopyMark) {
 		r.conversion.VisitFields(c)
+	}
+	if c.HasMoreIf(r.hasCopyMark) {
+		wire.Bool(c, &r.hasCopyMark)
 	}
 }
 

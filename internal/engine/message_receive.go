@@ -2,7 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -46,6 +45,8 @@ const (
 	receiptHandled receiptState = iota
 	receiptRejected
 	receiptFailing // its handler has failed, and has retries left
+	receiptCopying // it is a copy that has not finished
+	receiptCopied
 )
 
 type receipt struct {
@@ -54,9 +55,10 @@ type receipt struct {
 	// cluster is the one whose epochs id uses. An imported room can have receipts from another.
 	cluster protocol.ClusterID
 	// writeTime is in Unix milliseconds.
-	writeTime    int64
-	failureCount int
-	reason       string
+	writeTime     int64
+	failureCount  int
+	reason        string
+	copyRejection protocol.CopyRejection
 }
 
 func (r *receipt) VisitFields(c *wire.Codec) {
@@ -66,6 +68,7 @@ func (r *receipt) VisitFields(c *wire.Codec) {
 	wire.Int(c, &r.writeTime)
 	wire.Int(c, &r.failureCount)
 	wire.String(c, &r.reason)
+	wire.Uint(c, &r.copyRejection)
 }
 
 func getReceiptKey(sender protocol.RoomID) string { return app.ReceiptKeyPrefix + string(sender) }
@@ -100,13 +103,20 @@ func (r *room) admitMessage(input *app.MessageEvent) (failureCount int, outcome 
 			return 0, nil
 		}
 		return 0, &protocol.MessageOutcome{Status: protocol.MessageRetry}
-	case order < 0 || last.state == receiptHandled:
+	case order < 0 && delivery.Message.Copy != nil: // No later message runs before a copy's report, unless the sender was rewound.
+		return 0, &rewoundSenderOutcome
+	case order < 0 || last.state == receiptHandled || last.state == receiptCopied:
 		if safeguard.IsRemoved(safeguard.MessageDeduplication) {
 			return 0, nil
 		}
+		if delivery.Message.Copy != nil {
+			return 0, &protocol.MessageOutcome{Status: protocol.MessageCopied}
+		}
 		return 0, &protocol.MessageOutcome{Status: protocol.MessageHandled}
 	case last.state == receiptRejected:
-		return 0, &protocol.MessageOutcome{Status: protocol.MessageRejected, Reason: last.reason}
+		return 0, &protocol.MessageOutcome{Status: protocol.MessageRejected, Reason: last.reason, CopyRejection: last.copyRejection}
+	case last.state == receiptCopying:
+		return last.failureCount, nil
 	}
 	// A writeTime in the future is from a clock that was ahead.
 	elapsed := time.Duration(r.turn.getUnixMilli()-last.writeTime) * time.Millisecond
@@ -123,6 +133,9 @@ func (r *room) receiveMessage(input *app.MessageEvent) error {
 		return nil
 	}
 	message := &input.Delivery.Message
+	if message.Copy != nil {
+		return r.receiveCopy(input, failureCount)
+	}
 	object, err := r.activateReceiver(message.ReceiverPath)
 	if err != nil {
 		return err
@@ -154,16 +167,8 @@ func (r *room) activateReceiver(path string) (*objectState, error) {
 	if err != nil || path == "" {
 		return object, err
 	}
-	for name := range strings.SplitSeq(path, "/") {
-		prefix, found := object.findChildPrefix(name)
-		if !found {
-			return nil, nil
-		}
-		if object, err = r.loadObject(prefix); errors.Is(err, ErrNotFound) {
-			return nil, r.turn.failure
-		} else if err != nil {
-			return nil, err
-		}
+	if object, err = r.findObject(path); object == nil {
+		return nil, err
 	}
 	return object, object.ensureHandler()
 }
@@ -176,7 +181,11 @@ func (r *room) recordHandlerFailure(input *app.MessageEvent, cause error) {
 		r.setMessageOutcome(*outcome)
 	case failureCount == MaxAlarmRetries:
 		firstLine, _, _ := strings.Cut(fmt.Sprint(cause), "\n")
-		r.rejectMessage(message, fmt.Sprintf("OnMessage failed %d times: %.*s", failureCount+1, maxRejectionReasonSize, firstLine))
+		operation := "OnMessage"
+		if message.Copy != nil {
+			operation = "the copy"
+		}
+		r.rejectMessage(message, fmt.Sprintf("%s failed %d times: %.*s", operation, failureCount+1, maxRejectionReasonSize, firstLine))
 	default:
 		r.writeReceipt(message, receipt{state: receiptFailing, failureCount: failureCount + 1})
 		r.setMessageOutcome(protocol.MessageOutcome{Status: protocol.MessageRetry, Delay: r.getRetryDelay(failureCount)})

@@ -35,7 +35,7 @@ var (
 	ErrMessageRejected     = errors.New("roomd: message rejected")
 	ErrMessageUnconfirmed  = errors.New("roomd: message unconfirmed")
 	ErrMessagesUnavailable = errors.New(
-		"roomd: SendMessage needs stored format 6, which starts 10 minutes after the last node is upgraded")
+		"roomd: messages and copies need stored format 6, which starts 10 minutes after the last node is upgraded")
 )
 
 // messageCheckInterval is the period of the timer that exists while messages are pending. It has the stores
@@ -111,16 +111,18 @@ func (o Object) SendMessage(address string, data []byte) error {
 	if err = cmp.Or(o.checkHandle(), err, checkLimit("message size", len(data), MaxRoomMessageSize)); err != nil {
 		return err
 	}
+	return o.storeMessage(protocol.RoomMessage{Receiver: receiver, ReceiverPath: path, Data: bytes.Clone(data)})
+}
+
+// storeMessage completes message, and stores it as pending.
+func (o Object) storeMessage(message protocol.RoomMessage) error {
 	r := o.state.room
 	if r.turn.format < protocol.Format6 {
 		return ErrMessagesUnavailable
 	}
 	state := r.readMessageState()
-	message := protocol.RoomMessage{
-		ID:     protocol.MessageID{Epoch: r.config.Epoch, Number: state.lastNumber + 1},
-		Sender: r.config.ID, SenderPath: o.state.path, Receiver: receiver, ReceiverPath: path,
-		SendTime: r.turn.getUnixMilli(), Data: bytes.Clone(data),
-	}
+	message.ID = protocol.MessageID{Epoch: r.config.Epoch, Number: state.lastNumber + 1}
+	message.Sender, message.SenderPath, message.SendTime = r.config.ID, o.state.path, r.turn.getUnixMilli()
 	if err := cmp.Or(
 		checkLimit("pending message count", state.pendingCount+1, MaxPendingMessageCount),
 		checkLimit("total size of the pending messages", state.pendingSize+message.MeasureSize(), MaxPendingMessageSize),
@@ -131,7 +133,7 @@ func (o Object) SendMessage(address string, data []byte) error {
 	state.lastNumber++
 	state.pendingCount++
 	state.pendingSize += message.MeasureSize()
-	key := app.MessageRef{Peer: receiver, ID: message.ID}.GetPendingKey()
+	key := app.MessageRef{Peer: message.Receiver, ID: message.ID}.GetPendingKey()
 	r.writeRecord(key, &pendingRecord{RoomMessage: message, objectPrefix: o.state.prefix, objectID: o.state.record.id})
 	r.turn.messages.Sent = append(r.turn.messages.Sent, message)
 	r.saveSenderState(&state)
@@ -208,7 +210,7 @@ func (r *room) consumeMessageEvent(event *app.Event, cause error) {
 	case input.Delivery != nil:
 		r.recordHandlerFailure(input, cause)
 	case input.Failure != nil:
-		r.logDiscardedFailure(r.takeFailedMessage(input.Failure))
+		r.logDiscardedFailure(r.takeFailedMessage(input.Failure), input.Failure.Outcome)
 	default:
 		r.settleMessages(input)
 	}
@@ -230,37 +232,52 @@ func (r *room) settleMessages(input *app.MessageEvent) {
 }
 
 // takeFailedMessage deletes the message, which limits it to one report.
-func (r *room) takeFailedMessage(input *app.MessageFailure) (record pendingRecord, failure MessageFailure) {
+func (r *room) takeFailedMessage(input *app.MessageFailure) *pendingRecord {
 	state := r.readMessageState()
-	record, _ = r.deletePendingMessage(&state, input.MessageRef)
+	record, _ := r.deletePendingMessage(&state, input.MessageRef)
 	r.saveSenderState(&state)
 	r.setMessageOutcome(protocol.MessageOutcome{Status: protocol.MessageHandled})
+	return &record
+}
+
+func buildMessageFailure(message *protocol.RoomMessage, outcome protocol.MessageOutcome) MessageFailure {
 	kind := ErrMessageUnconfirmed
-	if input.Outcome.Status == protocol.MessageRejected {
+	if outcome.Status == protocol.MessageRejected {
 		kind = ErrMessageRejected
 	}
-	return record, MessageFailure{
-		Address: protocol.FormatAddress(input.Peer, record.ReceiverPath), Data: bytes.Clone(record.Data),
-		Err: fmt.Errorf("%w: %s", kind, input.Outcome.Reason),
+	return MessageFailure{
+		Address: protocol.FormatAddress(message.Receiver, message.ReceiverPath), Data: bytes.Clone(message.Data),
+		Err: fmt.Errorf("%w: %s", kind, outcome.Reason),
 	}
 }
 
+// reportMessageFailure also reports each outcome of a copy.
 func (r *room) reportMessageFailure(input *app.MessageFailure) error {
-	record, failure := r.takeFailedMessage(input)
+	record := r.takeFailedMessage(input)
 	isReported := false
 	err := r.callObject(record.objectPrefix, func(handler Handler, object Object) (err error) {
-		if object.state.record.id == record.objectID {
-			isReported, err = handler.OnMessageFailure(object, failure)
+		switch {
+		case object.state.record.id != record.objectID:
+		case record.Copy != nil:
+			isReported, err = handler.OnCopyResult(object, buildCopyResult(&record.RoomMessage, input.Outcome))
+		default:
+			isReported, err = handler.OnMessageFailure(object, buildMessageFailure(&record.RoomMessage, input.Outcome))
 		}
 		return err
 	})
 	if err == nil && !isReported {
-		r.logDiscardedFailure(record, failure)
+		r.logDiscardedFailure(record, input.Outcome)
 	}
 	return err
 }
 
-func (r *room) logDiscardedFailure(record pendingRecord, failure MessageFailure) {
-	r.newLogger().Error("a message failed, and no OnMessageFailure has handled that",
-		"object", record.SenderPath, "address", failure.Address, "error", failure.Err)
+func (r *room) logDiscardedFailure(record *pendingRecord, outcome protocol.MessageOutcome) {
+	if record.Copy == nil {
+		failure := buildMessageFailure(&record.RoomMessage, outcome)
+		r.newLogger().Error("a message failed, and no OnMessageFailure has handled that",
+			"object", record.SenderPath, "address", failure.Address, "error", failure.Err)
+	} else if result := buildCopyResult(&record.RoomMessage, outcome); result.Err != nil {
+		r.newLogger().Error("a copy failed, and no OnCopyResult has handled that",
+			"object", record.SenderPath, "address", result.Address, "error", result.Err)
+	}
 }

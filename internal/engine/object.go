@@ -79,11 +79,7 @@ func (o Object) Delete() error {
 		return err
 	}
 	object, r := o.state, o.state.room
-	r.requeueCloseHandlers(object.prefix)
-	object.closeSocketsBeforeDelete()
-	if err := r.callOrFailTurn(object.runCloseHandlersBeforeDelete, func(cause error) error {
-		return fmt.Errorf("roomd: close the sockets of object %q: %w", object.path, cause)
-	}); err != nil {
+	if err := object.closeSubtreeSockets(deletedStatus); err != nil {
 		return err
 	}
 	// A close handler may have aborted or deleted the object, and reused its name.
@@ -91,6 +87,17 @@ func (o Object) Delete() error {
 		object.deleteSubtree()
 	}
 	return nil
+}
+
+var deletedStatus = CloseStatus{Code: CloseNormal, Reason: "object deleted"}
+
+// closeSubtreeSockets closes the sockets of the object and its descendants, and runs the close handlers.
+func (o *objectState) closeSubtreeSockets(status CloseStatus) error {
+	o.room.requeueCloseHandlers(o.prefix)
+	o.closeSocketsBeforeDelete(status)
+	return o.room.callOrFailTurn(o.runCloseHandlersBeforeDelete, func(cause error) error {
+		return fmt.Errorf("roomd: close the sockets of object %q: %w", o.path, cause)
+	})
 }
 
 func (o Object) DiscardChild(name string) error {
@@ -106,7 +113,7 @@ func (o Object) DiscardChild(name string) error {
 	child := &objectState{room: r, prefix: prefix, parent: o.state, path: strings.TrimPrefix(o.Path()+"/"+name, "/")}
 	r.readRecord(prefix+objectRecordInfix, &child.record)
 	r.requeueCloseHandlers(prefix)
-	child.closeSocketsBeforeDelete()
+	child.closeSocketsBeforeDelete(deletedStatus)
 	r.turn.pendingCloses = slices.DeleteFunc(r.turn.pendingCloses, func(closed *closeRecord) bool { return closed.isInSubtree(prefix) })
 	child.deleteSubtree()
 	return nil
@@ -114,6 +121,12 @@ func (o Object) DiscardChild(name string) error {
 
 // deleteSubtree removes the keys and the instances of the object and its descendants, whose sockets are closed.
 func (o *objectState) deleteSubtree() {
+	o.deleteKeys()
+	o.room.clearTaskInputs(o.prefix)
+}
+
+// deleteKeys is deleteSubtree without its effect on tasks.
+func (o *objectState) deleteKeys() {
 	r := o.room
 	if loaded := r.objects[o.prefix]; loaded != nil {
 		loaded.unloadSubtree()
@@ -124,14 +137,13 @@ func (o *objectState) deleteSubtree() {
 	o.saveDocumentRecords()
 	r.deleteKeyRange(o.prefix, getPrefixEnd(o.prefix))
 	r.deleteOrphanedAlarms(timerPrefix)
-	r.clearTaskInputs(o.prefix)
 	o.recordDeletion()
 }
 
 // closeSocketsBeforeDelete closes the sockets of the subtree. Each tag has an index entry in the socket's object and in
 // each ancestor, so a large turn deletes the indexes within the subtree as ranges. A small one deletes
 // single keys, because each of those lets OnClose put more on full storage.
-func (o *objectState) closeSocketsBeforeDelete() {
+func (o *objectState) closeSocketsBeforeDelete(status CloseStatus) {
 	r := o.room
 	isIndexDeleted := map[string]bool{} // by object prefix
 	var ancestorKeys []string
@@ -147,7 +159,7 @@ func (o *objectState) closeSocketsBeforeDelete() {
 			socket.isUnindexedByDelete = true
 			ancestorKeys = append(ancestorKeys, slices.DeleteFunc(socket.listIndexKeys(), func(key string) bool { return strings.HasPrefix(key, o.prefix) })...)
 		}
-		socket.closeWithStatus(CloseStatus{Code: CloseNormal, Reason: "object deleted"})
+		socket.closeWithStatus(status)
 	}
 	r.deleteIndexEntries(ancestorKeys)
 }

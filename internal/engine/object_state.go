@@ -61,6 +61,7 @@ func (r *room) callOrFailTurn(call func() error, wrapError func(cause error) err
 // activateRoot is like activateObject, and creates the root if the room has none.
 func (r *room) activateRoot() (*objectState, error) {
 	if _, exists := r.cache.Get(rootPrefix + objectRecordInfix); !exists {
+		r.discardCopyInPlace()
 		r.createObject(rootPrefix, objectRecord{id: r.allocateID()})
 	}
 	return r.activateObject(rootPrefix)
@@ -99,6 +100,9 @@ func (r *room) callObject(prefix string, call func(Handler, Object) error) error
 func (r *room) loadObject(prefix string) (*objectState, error) {
 	if r.turn.failure != nil {
 		return nil, r.turn.failure
+	}
+	if r.record.isInstallingCopy { // Its step has failed: see continueInstallation.
+		return nil, r.failTurn(errStorageFull)
 	}
 	if object := r.objects[prefix]; object != nil {
 		return object, nil

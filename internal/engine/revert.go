@@ -58,6 +58,9 @@ func (r *room) runRevertTurn(event *app.Event, effects *app.Effects) {
 		if event.Failure != nil {
 			return event.Failure
 		}
+		if r.record.isInstallingCopy {
+			return errStorageFull
+		}
 		r.turn.revert.isActive = true
 		isFinished, err = r.revertNextObjects(event.Schema, &plan.RevertedPath)
 		r.deferCloseHandlers()

@@ -25,6 +25,7 @@ const (
 	timerMessageCheck            // no subject
 	timerReceiptSweep            // the subject is the key at which sweepReceipts continues
 	timerSuspension              // the subject is a suspended socket's key; it needs stored format 6
+	timerCopy                    // no subject; it needs stored format 6
 )
 
 // timer is stored work that needs a turn without any input. Timers sort by time,
@@ -94,6 +95,8 @@ func (r *room) runDueTimer() error {
 		r.checkMessages(due)
 	case timerReceiptSweep:
 		r.sweepReceipts(due)
+	case timerCopy:
+		r.checkCopyProgress()
 	}
 	return nil
 }
@@ -115,6 +118,8 @@ func (r *room) consumeDueTimer(event *app.Event, cause error) {
 		r.sweepReceipts(due)
 	case timerSuspension:
 		r.closeSuspendedSocket(due.subject)
+	case timerCopy:
+		r.checkCopyProgress()
 	}
 }
 

@@ -43,9 +43,10 @@ type Handler interface {
 	OnAlarm(object Object, alarm Alarm) error
 	OnTaskOutput(object Object, output TaskOutput) error
 	OnTaskResult(object Object, result TaskResult) error
-	// OnMessage and OnMessageFailure also report whether the application's value has that method.
+	// The remaining methods also report whether the application's value has that method.
 	OnMessage(object Object, message Message) (hasMethod bool, err error)
 	OnMessageFailure(object Object, failure MessageFailure) (hasMethod bool, err error)
+	OnCopyResult(object Object, result CopyResult) (hasMethod bool, err error)
 }
 
 // TypeOptions holds the settings of a [Type] that only the packages of this module use.

@@ -16,6 +16,8 @@ type messageRouter struct {
 	owners ownerHints
 	// inboxBytes is the size of all deliveries that wait for a turn, and activationCount counts the rooms that they are acquiring.
 	inboxBytes, activationCount int
+	// copyCount counts the rooms with an incomingCopy.
+	copyCount int
 }
 
 // transmission is a delivery that has no reply yet.

@@ -37,6 +37,8 @@ type inbox struct {
 	isActivating bool
 	// checkedSenders has the rooms whose stored messages the host is reading: see message_check.go.
 	checkedSenders map[protocol.RoomID]bool
+	// copy is nil unless one of the deliveries is a copy whose source the host is reading.
+	copy *incomingCopy
 }
 
 func (i *inbox) isIdle() bool { return i.deliveries.Len() == 0 && len(i.checkedSenders) == 0 }
@@ -98,22 +100,30 @@ func (r *room) queueWaitingDeliveries() {
 	r.runTurns()
 }
 
-// queueDelivery holds a final reply until the turn has committed. That also applies to a
-// repeated delivery, whose turn writes nothing, because the receipt that it read may be uncommitted.
 func (r *room) queueDelivery(inbound *inboundDelivery, isVerified bool) {
 	r.queueMessageEvent(&app.MessageEvent{Delivery: inbound.MessageDelivery, IsVerified: isVerified}, func(outcome protocol.MessageOutcome) {
 		if isVerified {
 			r.messages.inbox.finishCheck(inbound.Message.Sender)
 		}
-		switch reply := (protocol.MessageReply{MessageOutcome: outcome}); {
-		case outcome.Status == protocol.MessageUnverified:
+		switch outcome.Status {
+		case protocol.MessageUnverified:
 			r.verifyDelivery(inbound)
-		case outcome.Status.IsFinal():
-			r.callAfterCommit(func() { r.answerDelivery(inbound, reply) })
+		case protocol.MessageCopying:
+			r.startCopy(inbound)
 		default:
-			r.answerDelivery(inbound, reply)
+			r.answerAfterTurn(inbound, outcome)
 		}
 	})
+}
+
+// answerAfterTurn holds a final reply until the turn has committed. That also applies to a
+// repeated delivery, whose turn writes nothing, because the receipt that it read may be uncommitted.
+func (r *room) answerAfterTurn(inbound *inboundDelivery, outcome protocol.MessageOutcome) {
+	if reply := (protocol.MessageReply{MessageOutcome: outcome}); outcome.Status.IsFinal() {
+		r.callAfterCommit(func() { r.answerDelivery(inbound, reply) })
+	} else {
+		r.answerDelivery(inbound, reply)
+	}
 }
 
 func (r *room) answerDelivery(inbound *inboundDelivery, reply protocol.MessageReply) {
@@ -128,6 +138,7 @@ func (r *room) answerDelivery(inbound *inboundDelivery, reply protocol.MessageRe
 // refuseDeliveries answers all deliveries of a room that is being dropped. The next owner's receipts tell which of them have run.
 func (r *room) refuseDeliveries(detach protocol.Detach) {
 	r.endMessageActivation()
+	r.endCopy()
 	reply := protocol.MessageReply{Owner: detach.Owner, Epoch: detach.Epoch}
 	switch detach.Reason {
 	case protocol.DetachRedirect:

@@ -123,7 +123,11 @@ func (c *channel) advanceState() {
 		failure := &app.MessageFailure{MessageRef: app.MessageRef{Peer: c.receiver, ID: message.ID}, Outcome: outcome}
 		r.commitMessageEvent(&app.MessageEvent{Failure: failure}, func() {
 			h.metrics.pendingMessages.Dec()
-			h.metrics.failedMessages.Inc()
+			if outcome.Status == protocol.MessageCopied {
+				h.metrics.handledMessages.Inc()
+			} else {
+				h.metrics.failedMessages.Inc()
+			}
 			c.FinishReport()
 			c.offerMessages()
 		})

@@ -8,7 +8,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
 
-// Messages of backups and restores, on links that an administration command dials.
+// Messages of backups and restores, on links that an administration command dials. A host also exports the source of a copy.
 const (
 	TypeExportRequest MessageType = 192 + iota
 	TypeExportReply
@@ -61,6 +61,8 @@ type ExportRequest struct {
 	NextErasure Epoch
 	// Process, in a renewal, distinguishes the processes of Reader, which the copies of a directory share.
 	Process uint64
+	// MinKey, in a request after the first, skips the lower keys of the room that continues. It needs [Format6].
+	MinKey []byte
 }
 
 // ContainsRoom reports whether room is in [Start, End).
@@ -121,9 +123,12 @@ func (m *ExportRequest) VisitFields(c *wire.Codec) {
 		wire.Uint(c, &m.Reader)
 		wire.List(c, &m.RenewedLeases)
 	}
-	if c.HasMoreIf(m.NextErasure != 0) {
+	if c.HasMoreIf(m.NextErasure != 0 || len(m.MinKey) > 0) {
 		wire.Uint(c, &m.NextErasure)
 		wire.Fixed64(c, &m.Process)
+	}
+	if c.HasMoreIf(len(m.MinKey) > 0) {
+		wire.Bytes(c, &m.MinKey)
 	}
 }
 

@@ -47,7 +47,7 @@ func (id MessageID) IsInDoubt(epoch, restoreEpoch Epoch) bool {
 	return id.Epoch < restoreEpoch || epoch-id.Epoch > maxCountedEpochStep
 }
 
-// RoomMessage is one call of SendMessage. It is immutable.
+// RoomMessage is one call of SendMessage, CopyTo or RestoreFrom. It is immutable.
 type RoomMessage struct {
 	ID               MessageID
 	Sender, Receiver RoomID
@@ -56,6 +56,8 @@ type RoomMessage struct {
 	// SendTime is in Unix milliseconds.
 	SendTime int64
 	Data     []byte
+	// Copy is nil for SendMessage.
+	Copy *CopyRequest
 }
 
 func (m *RoomMessage) VisitFields(c *wire.Codec) {
@@ -66,11 +68,16 @@ func (m *RoomMessage) VisitFields(c *wire.Codec) {
 	wire.String(c, &m.ReceiverPath)
 	wire.Int(c, &m.SendTime)
 	wire.Bytes(c, &m.Data)
+	wire.Optional(c, &m.Copy)
 }
 
 // MeasureSize returns the bytes of the message's addresses and data.
 func (m *RoomMessage) MeasureSize() int {
-	return len(m.Sender) + len(m.Receiver) + len(m.SenderPath) + len(m.ReceiverPath) + len(m.Data)
+	size := len(m.Sender) + len(m.Receiver) + len(m.SenderPath) + len(m.ReceiverPath) + len(m.Data)
+	if m.Copy != nil {
+		size += len(m.Copy.Source) + len(m.Copy.SourcePath)
+	}
+	return size
 }
 
 // FormatAddress returns the address of the object at path in room.
@@ -129,11 +136,15 @@ const (
 	// MessageUnverified says that the receiver has no receipt of the sender. Its host then checks
 	// that the message is still pending, so this status never crosses a link.
 	MessageUnverified
+	// MessageCopying asks the receiver's host for the next part of a copy. It never crosses a link either.
+	MessageCopying
+	// MessageCopied says that the receiver has committed a whole copy. Unlike MessageHandled, it is reported to the sending object.
+	MessageCopied
 )
 
 // IsFinal reports whether s ends the deliveries of a message.
 func (s MessageStatus) IsFinal() bool {
-	return s == MessageHandled || s == MessageRejected || s == MessageUnconfirmed
+	return s == MessageHandled || s == MessageRejected || s == MessageUnconfirmed || s == MessageCopied
 }
 
 // MessageOutcome is the result of one delivery.
@@ -142,7 +153,8 @@ type MessageOutcome struct {
 	// Delay is zero if the sender chooses it.
 	Delay time.Duration
 	// Reason explains MessageRejected and MessageUnconfirmed.
-	Reason string
+	Reason        string
+	CopyRejection CopyRejection
 }
 
 // MessageReply answers the MessageDelivery with the same Attempt.
@@ -161,6 +173,7 @@ func (m *MessageReply) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &m.Status)
 	wire.Int(c, &m.Delay)
 	wire.String(c, &m.Reason)
+	wire.Uint(c, &m.CopyRejection)
 	wire.Fixed64(c, &m.Owner)
 	wire.Uint(c, &m.Epoch)
 }

@@ -11,19 +11,39 @@ import (
 	"github.com/mabrook-studio/roomd/internal/store/roomstate"
 )
 
-// maxExports bounds the snapshots that backups retain, and their share of the disk.
-const maxExports = 4
+// These bound the snapshots that backups and the copies of rooms retain, and their share of the disk. Neither can exclude the other.
+const (
+	maxExports     = 4
+	maxCopyExports = 32
+)
+
+// exportLimit counts the open snapshots of one kind of reader.
+type exportLimit struct{ count, maxCount int }
 
 // changeRetention is how long a cursor of the change feed or of a continuous backup stays usable.
 const changeRetention = 7 * 24 * time.Hour
 
 var errOverlappingExport = errors.New("store: an ExportRequest arrived before the previous one was answered")
 
-// adminHandler serves a link of an administration command, which has at most one export.
-type adminHandler struct {
+// exportHandler serves a link that has at most one export.
+type exportHandler struct {
 	clientHandler
+	limit     *exportLimit
 	export    *roomstate.Export
 	isReading bool
+}
+
+func (h *exportHandler) OnMessage(l *link.Link, message protocol.Message) {
+	if request, isExport := message.(*protocol.ExportRequest); isExport && h.isOwnCluster(l) {
+		h.serveExport(l, request)
+	} else {
+		h.clientHandler.OnMessage(l, message)
+	}
+}
+
+// adminHandler serves a link of an administration command.
+type adminHandler struct {
+	exportHandler
 	// outdatedWarning logs the first refusal of serveCommand.
 	outdatedWarning sync.Once
 }
@@ -56,11 +76,12 @@ func (h *adminHandler) serveCommand(l *link.Link, request *protocol.StoreRequest
 	l.Send(&protocol.StoreReply{ID: request.ID, Result: protocol.Result{Status: protocol.StatusBusy}})
 }
 
-func (h *adminHandler) serveExport(l *link.Link, request *protocol.ExportRequest) {
+func (h *exportHandler) serveExport(l *link.Link, request *protocol.ExportRequest) {
 	switch {
 	case h.isReading:
 		l.Fail(errOverlappingExport)
 	case h.export != nil:
+		h.export.SkipKeys(request.MinKey)
 		h.readExport(l)
 	case len(request.RenewedLeases) > 0:
 		h.backups.RecordRenewal(request)
@@ -73,17 +94,17 @@ func (h *adminHandler) serveExport(l *link.Link, request *protocol.ExportRequest
 	}
 }
 
-func (h *adminHandler) OnClose(*link.Link, error) {
+func (h *exportHandler) OnClose(*link.Link, error) {
 	if !h.isReading {
 		h.closeExport()
 	}
 }
 
-func (h *adminHandler) openExport(l *link.Link, request *protocol.ExportRequest) {
+func (h *exportHandler) openExport(l *link.Link, request *protocol.ExportRequest) {
 	h.isReading = true
 	h.replicas.ReadBarrier(request.Shard, func(err error) {
-		if err == nil && h.exportCount == maxExports {
-			err = fmt.Errorf("the limit of %d concurrent exports is reached", maxExports)
+		if err == nil && h.limit.count == h.limit.maxCount {
+			err = fmt.Errorf("the limit of %d concurrent exports is reached", h.limit.maxCount)
 		}
 		if err == nil {
 			h.export, err = h.takeSnapshot(request)
@@ -92,24 +113,24 @@ func (h *adminHandler) openExport(l *link.Link, request *protocol.ExportRequest)
 			h.finishRead(l, nil, err)
 			return
 		}
-		h.exportCount++
+		h.limit.count++
 		h.readExport(l)
 	})
 }
 
-func (h *adminHandler) takeSnapshot(request *protocol.ExportRequest) (*roomstate.Export, error) {
+func (h *exportHandler) takeSnapshot(request *protocol.ExportRequest) (*roomstate.Export, error) {
 	if request.Content == protocol.ExportChanges || request.Content == protocol.ExportIncrement {
 		return h.rooms.OpenChangeExport(request, h.replicas.GetLogPosition(request.Shard))
 	}
 	return h.rooms.OpenExport(request)
 }
 
-func (h *adminHandler) readExport(l *link.Link) {
+func (h *exportHandler) readExport(l *link.Link) {
 	h.isReading = true
 	h.export.Read(func(reply *protocol.ExportReply, err error) { h.finishRead(l, reply, err) })
 }
 
-func (h *adminHandler) finishRead(l *link.Link, reply *protocol.ExportReply, err error) {
+func (h *exportHandler) finishRead(l *link.Link, reply *protocol.ExportReply, err error) {
 	h.isReading = false
 	if err != nil {
 		reply = &protocol.ExportReply{Error: err.Error()}
@@ -120,10 +141,10 @@ func (h *adminHandler) finishRead(l *link.Link, reply *protocol.ExportReply, err
 	}
 }
 
-func (h *adminHandler) closeExport() {
+func (h *exportHandler) closeExport() {
 	if h.export != nil {
 		h.export.Close()
 		h.export = nil
-		h.exportCount--
+		h.limit.count--
 	}
 }

@@ -51,9 +51,9 @@ type Store struct {
 	loader       loader
 	activator    activator
 	pruner       pruner
-	// exportCount is the number of snapshots that backups are reading.
-	exportCount int
-	backups     *backuptable.Table
+	// backupExports and copyExports count the snapshots that commands and hosts are reading.
+	backupExports, copyExports exportLimit
+	backups                    *backuptable.Table
 	// keptDatabaseDeadline is when a kept corrupt database may be replaced. It is zero while a shard depends on it.
 	keptDatabaseDeadline env.Instant
 	// These messages are reused for every command.
@@ -75,6 +75,7 @@ func Start(loop env.Loop, config Config) (*Store, error) {
 	s := &Store{loop: loop, config: config, metrics: newMetrics(config.Metrics), leaders: map[protocol.ShardID]*leader{}}
 	s.proposer.store, s.loader.store, s.pruner.store = s, s, s
 	s.largeCommits.initialize(s)
+	s.backupExports.maxCount, s.copyExports.maxCount = maxExports, maxCopyExports
 	s.activator = activator{store: s, hostLinks: map[protocol.Incarnation]*link.Link{}}
 	if err := s.openResources(); err != nil {
 		s.Close()
@@ -238,11 +239,14 @@ func (s *Store) publishCorruption() {
 
 func (s *Store) acceptLink(l *link.Link) link.Handler {
 	switch role := l.Peer().Role; {
+	case role == protocol.RoleHost && l.Class() == protocol.ClassBulk:
+		l.RelaxKeepalives()
+		return &exportHandler{clientHandler: clientHandler{s}, limit: &s.copyExports}
 	case role == protocol.RoleHost || role == protocol.RoleController:
 		l.RelaxKeepalives()
 		return clientHandler{s}
 	case role == protocol.RoleAdmin && s.isOwnCluster(l):
-		return &adminHandler{clientHandler: clientHandler{s}}
+		return &adminHandler{exportHandler: exportHandler{clientHandler: clientHandler{s}, limit: &s.backupExports}}
 	case role == protocol.RoleStore && s.isOwnCluster(l):
 		return s.replicas.AcceptLink(l)
 	default:

@@ -100,6 +100,12 @@ Object.assign(native, {
     return ignoreResult(handler.onMessageFailure?.(new ObjectHandle(object), addText({ address, data, error: createError(error) }, "text", data)));
   },
 
+  onCopyResult(id: number, object: Handle, address: string, isRestore: boolean, error: ErrorFields | undefined) {
+    const handler = getHandler(id);
+    if (error && !handler.onCopyResult) console.error(`a copy ${isRestore ? "from" : "to"} ${address} failed: ${error[0]}`);
+    return ignoreResult(handler.onCopyResult?.(new ObjectHandle(object), { address, isRestore, error: error && createError(error) }));
+  },
+
   runTimer: (id: number, root?: Handle) => ignoreResult(runTimer(id, root === undefined ? undefined : new ObjectHandle(root))),
 
   /** A rejection is unhandled, which fails the Go call in which it occurs, and so the task. */

@@ -30,6 +30,8 @@ interface Native {
   broadcast(object: Handle, frame: Data, except?: Handle, tags?: readonly string[]): void;
   startTask(object: Handle, name: string, input: Data): number;
   sendMessage(object: Handle, address: string, data: Data): void;
+  copyTo(object: Handle, address: string): void;
+  restoreFrom(object: Handle, address: string): void;
 
   get(object: Handle, key: string, isText: boolean): Frame | undefined;
   put(object: Handle, key: string, value: Data): void;

@@ -212,6 +212,14 @@ export class ObjectHandle implements RoomObject {
     native.sendMessage(this.#handle, address, data);
   }
 
+  copyTo(address: string) {
+    native.copyTo(this.#handle, address);
+  }
+
+  restoreFrom(address: string) {
+    native.restoreFrom(this.#handle, address);
+  }
+
   measureRoomSize() {
     return native.measureRoomSize(this.#handle);
   }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"time"
 
 	"github.com/mabrook-studio/roomd/internal/lab/probe"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -13,6 +14,9 @@ import (
 
 // probeVariable is set in the environment that the nodes of a run inherit.
 const probeVariable = "ROOMD_CHAOS_PROBE"
+
+// copyInterval separates the copies of a room of 1 MiB.
+const copyInterval = time.Second
 
 // IsProbeRequested reports whether this process is a node of a run, and must serve
 // the types of package proberoom. No other may: any client can make such a room fail or delete it.
@@ -33,7 +37,10 @@ func (r *run) startProbe() {
 	for _, gateway := range r.cluster.GetManifest().ListNodes(protocol.RoleGateway) {
 		addresses = append(addresses, gateway.Address)
 	}
-	r.callOnLoop(func() { r.probe, r.messages = probe.Start(r.loop, addresses), probe.StartMessages(r.loop, addresses) })
+	r.callOnLoop(func() {
+		r.probe, r.messages = probe.Start(r.loop, addresses), probe.StartMessages(r.loop, addresses)
+		r.copies = probe.StartCopies(r.loop, addresses, copyInterval)
+	})
 }
 
 func (r *run) checkProbeDone(context.Context) (err error) {
@@ -42,6 +49,8 @@ func (r *run) checkProbeDone(context.Context) (err error) {
 			err = errors.New("the probe of the object model has not finished")
 		} else if !r.messages.IsDone() {
 			err = errors.New("the check of the messages between rooms has not finished")
+		} else if !r.copies.IsDone() {
+			err = errors.New("the check of the copies of rooms has not finished")
 		}
 	})
 	return err

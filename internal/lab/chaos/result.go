@@ -25,6 +25,7 @@ type result struct {
 	Report      *history.Report                       `json:"report"`
 	ObjectModel objectModelResult                     `json:"object_model"`
 	Messages    messageResult                         `json:"messages"`
+	Copies      copyResult                            `json:"copies"`
 	// Failures is empty if the run passed.
 	Failures []string `json:"failures,omitempty"`
 }
@@ -40,6 +41,16 @@ func (r messageResult) String() string {
 		return "VIOLATED"
 	}
 	return fmt.Sprintf("%d had one outcome each, in order", r.Count)
+}
+
+// copyResult is the verdict of [probe.CopyClient].
+type copyResult messageResult
+
+func (r copyResult) String() string {
+	if r.IsViolated {
+		return "VIOLATED"
+	}
+	return fmt.Sprintf("%d were whole, with one result each", r.Count)
 }
 
 // objectModelResult is the verdict of package probe.
@@ -135,7 +146,7 @@ func (r *result) String() string {
 	for _, code := range slices.Sorted(maps.Keys(r.Closes)) {
 		fmt.Fprintf(output, "%d sockets closed with code %d, such as %q\n", r.Closes[code].Count, code, r.Closes[code].ExampleReason)
 	}
-	fmt.Fprintf(output, "%vObject model: %v.\nMessages between rooms: %v.\n", r.Report, r.ObjectModel, r.Messages)
+	fmt.Fprintf(output, "%vObject model: %v.\nMessages between rooms: %v.\nCopies of rooms: %v.\n", r.Report, r.ObjectModel, r.Messages, r.Copies)
 	if len(r.Failures) == 0 {
 		fmt.Fprintf(output, "\nPassed: no violation, and the cluster recovered from each of %d rounds.\n", len(r.Rounds))
 	}

@@ -52,6 +52,7 @@ type run struct {
 	checker   *history.Checker
 	probe     *probe.Client
 	messages  *probe.MessageClient
+	copies    *probe.CopyClient
 	startTime time.Time
 	result    result
 }
@@ -74,6 +75,7 @@ func (r *run) executeRounds(ctx context.Context, binary, directory string) error
 	if err = r.runRounds(ctx); err == nil {
 		r.callOnLoop(r.probe.Finish)
 		r.callOnLoop(r.messages.Finish)
+		r.callOnLoop(r.copies.Finish)
 		sleepFor(ctx, r.duration-time.Since(r.startTime))
 		err = errors.Join(waitUntil(ctx, r.checkClientsDone), waitUntil(ctx, r.checkProbeDone))
 	}
@@ -198,6 +200,9 @@ func (r *run) collectVerdicts() {
 	r.result.addFailure(violations)
 	violations = r.messages.Verify()
 	r.result.Messages = messageResult{IsViolated: violations != nil, Count: r.messages.CountMessages()}
+	r.result.addFailure(violations)
+	violations = r.copies.Verify()
+	r.result.Copies = copyResult{IsViolated: violations != nil, Count: r.copies.CountCopies()}
 	r.result.addFailure(violations)
 	if r.generator.IsDone() {
 		r.result.addLoad(r.generator.GetResult(), r.profile)

@@ -76,7 +76,7 @@ func TestMain(m *testing.M) {
 		lab.Main(whiteboard.Type, treeType)
 	}
 	if chaos.IsProbeRequested() {
-		lab.Main(whiteboard.Type, proberoom.Type, proberoom.MailboxType)
+		lab.Main(whiteboard.Type, proberoom.Type, proberoom.MailboxType, proberoom.CopyableType)
 	}
 	if costlyroom.IsRequested() {
 		lab.Main(whiteboard.Type, costlyroom.NewType(time.Sleep))

@@ -28,7 +28,7 @@ type cluster struct {
 
 func newCluster(s *simulation) *cluster {
 	c := &cluster{sim: s, shape: drawShape(s.random, s.profile)}
-	c.shape.hasMailboxes = s.profile.sendsMessages
+	c.shape.hasMailboxes, c.shape.hasCopyableRooms = s.profile.sendsMessages, s.profile.copiesRooms
 	s.world.Network.Latency = c.shape.networkLatency
 	s.world.Network.WindowSize = c.shape.tcpWindowSize
 	c.addMachines(protocol.RoleController, c.shape.controllerCount)

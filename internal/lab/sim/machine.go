@@ -140,6 +140,9 @@ func (m *machine) startRole(config node.Config) (closableNode, error) {
 		})
 	case protocol.RoleHost:
 		types := []*roomd.Type{whiteboard.Type, proberoom.NewTypeWithClock(0, m.process.Now), costlyroom.NewType(m.process.UseCPU)}
+		if shape.hasCopyableRooms {
+			types = append(types, proberoom.CopyableType)
+		}
 		if shape.hasMailboxes {
 			types = append(types, proberoom.MailboxType)
 		}

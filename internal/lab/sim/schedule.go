@@ -24,8 +24,8 @@ const (
 // profile is a family of fault schedules, with what the cluster promises under it.
 type profile struct {
 	name string
-	// sendsMessages adds the workload of messageClient.
-	sendsMessages bool
+	// sendsMessages adds the workload of messageClient, and copiesRooms that of copyClient.
+	sendsMessages, copiesRooms bool
 	// faults are drawn uniformly, for machines of roles.
 	faults []fault
 	roles  []protocol.Role

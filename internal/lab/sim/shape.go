@@ -11,8 +11,8 @@ import (
 // shape is the size and tuning of a simulated cluster. Small limits make rare
 // paths, such as snapshots and cache eviction, common. Zero selects a role's default.
 type shape struct {
-	// hasMailboxes gives the hosts proberoom.MailboxType.
-	hasMailboxes bool
+	// hasMailboxes gives the hosts proberoom.MailboxType, and hasCopyableRooms proberoom.CopyableType.
+	hasMailboxes, hasCopyableRooms bool
 
 	controllerCount, storeCount, hostCount, gatewayCount int
 	shardCount, gatewayLoopCount, zoneCount              int

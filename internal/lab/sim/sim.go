@@ -49,6 +49,7 @@ type Result struct {
 	SpillReadCount int
 	ResumeCount    int
 	MessageCount   int
+	CopyCount      int
 }
 
 // simulation is the state of one run.
@@ -70,6 +71,7 @@ type simulation struct {
 	spillReadCount int
 	resumeCount    int
 	messageCount   int
+	copyCount      int
 	violations     []error
 	failedFormats  []string
 }
@@ -124,6 +126,7 @@ func runSeed(ctx context.Context, seed uint64, trace io.Writer, profiles []profi
 			SpillReadCount: s.spillReadCount,
 			ResumeCount:    s.resumeCount,
 			MessageCount:   s.messageCount,
+			CopyCount:      s.copyCount,
 		}
 	}()
 	s.runScenario()
@@ -137,6 +140,9 @@ func (s *simulation) runScenario() {
 		return
 	}
 	s.clients = []client{newWhiteboardClient(s), &probeClient{sim: s}}
+	if s.profile.copiesRooms {
+		s.clients = append(s.clients, &copyClient{sim: s})
+	}
 	if s.profile.sendsMessages {
 		s.clients = append(s.clients, &messageClient{sim: s})
 	}

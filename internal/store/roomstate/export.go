@@ -90,6 +90,13 @@ func (e *Export) Read(done func(*protocol.ExportReply, error)) {
 	e.machine.runJob(e.db, func() error { return e.fillReply(reply) }, func(err error) { done(reply, err) })
 }
 
+// SkipKeys omits the keys below minKey from the rest of the current room. It must not be called during a Read.
+func (e *Export) SkipKeys(minKey []byte) {
+	if e.part.Page.More && bytes.Compare(minKey, e.nextKey) > 0 {
+		e.nextKey = bytes.Clone(minKey)
+	}
+}
+
 // Close releases the snapshot. It must not be called during a Read.
 func (e *Export) Close() {
 	e.db.closeIterator(e.records)

@@ -90,6 +90,14 @@ export interface MessageFailure {
   readonly error: RoomError;
 }
 
+export interface CopyResult {
+  /** The argument of copyTo or restoreFrom. */
+  readonly address: string;
+  readonly isRestore: boolean;
+  /** Undefined after a success. Its code can be "TargetExists", "NotFound", "LimitExceeded" or "CopyUnconfirmed". */
+  readonly error: RoomError | undefined;
+}
+
 /** A handler may be async, for a library that needs it, if it awaits only what finishes without I/O or a timer. */
 export type TurnResult<Result = void> = Result | Promise<Result>;
 
@@ -118,6 +126,7 @@ export interface Handler {
   /** It must be a method, and not a field. */
   onMessage?(object: RoomObject, message: Message): TurnResult;
   onMessageFailure?(object: RoomObject, failure: MessageFailure): TurnResult;
+  onCopyResult?(object: RoomObject, result: CopyResult): TurnResult;
 }
 
 /** One call of migrateStep or revertStep. */

@@ -30,7 +30,9 @@ export type ErrorCode =
   | "TaskInterrupted"
   | "MessageRejected"
   | "MessageUnconfirmed"
-  | "MessagesUnavailable";
+  | "MessagesUnavailable"
+  | "TargetExists"
+  | "CopyUnconfirmed";
 
 export interface RoomError extends Error {
   readonly code?: ErrorCode;

@@ -133,6 +133,10 @@ export interface RoomObject {
   startTask(name: string, input?: Data): number;
   /** Sends data to the object at "TYPE/ID" or "TYPE/ID/PATH", exactly once if the turn commits. */
   sendMessage(address: string, data: Data): void;
+  /** Copies the object and its descendants to an unused address in a room of the same type. onCopyResult follows. */
+  copyTo(address: string): void;
+  /** Replaces the object's storage, alarm and descendants by those at address, and closes their sockets. onCopyResult follows. */
+  restoreFrom(address: string): void;
 
   /** Returns the bytes that the whole room stores. It may have to read the whole room. */
   measureRoomSize(): number;

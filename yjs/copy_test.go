@@ -1,0 +1,35 @@
+package yjs_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/yjs"
+)
+
+func TestRestoreFromACopyRefusesEarlierClients(t *testing.T) {
+	for name, opensVersion := range map[string]bool{"unopened version": false, "opened version": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorkspace(t, yjs.Options{}, 0)
+			author := w.syncProvider()
+			author.sendUpdate(encodeInsertion(1, 0, "saved"))
+			w.runTurn(func(document roomd.Object) { require.NoError(t, document.CopyTo("workspace/test/v1")) })
+			author.sendUpdate(encodeInsertion(1, 5, "later"))
+			if opensVersion {
+				require.Equal(t, 5, syncProvider(t, w.ConnectWith(roomd.Request{Path: "v1"}), yWebsocket).getClock(1))
+			}
+
+			w.runTurn(func(document roomd.Object) { require.NoError(t, document.RestoreFrom("workspace/test/v1")) })
+			require.Equal(t, roomd.CloseTryAgainLater, author.CloseStatus().Code)
+			require.Equal(t, yjs.CloseStale, w.syncProvider(author.content).CloseStatus().Code)
+			current := w.syncProvider()
+			require.Equal(t, 5, current.getClock(1))
+
+			current.sendUpdate(encodeInsertion(2, 0, "new"))
+			w.Crash()
+			require.True(t, w.syncProvider(current.content).IsOpen(), "the marker is replaced once")
+		})
+	}
+}
