@@ -13,12 +13,13 @@ import (
 )
 
 const (
-	opPut    = "put"
-	opMerge  = "merge"
-	opDelete = "delete"
-	opAppend = "append"
-	opGet    = "get"
-	opCursor = "cursor"
+	opPut       = "put"
+	opMerge     = "merge"
+	opDelete    = "delete"
+	opAppend    = "append"
+	opGet       = "get"
+	opCursor    = "cursor"
+	opDuplicate = "duplicate"
 )
 
 const (
@@ -40,6 +41,8 @@ type command struct {
 	value, expected []byte
 	// page holds the paging fields of a get, with bounds that are storage keys.
 	page roomd.Range
+	// mentions has the names whose inboxes are told of an edit.
+	mentions []string
 }
 
 // parseFrame fills c. It sets c.id if it can, even when it returns an error.
@@ -107,6 +110,9 @@ func (c *command) setField(name string, value *gjson.Result) (expectedType strin
 		limit, err := strconv.ParseInt(value.Raw, 10, 32)
 		c.page.Limit = int(limit)
 		return "a positive 32-bit integer", err == nil && limit > 0
+	case "mentions":
+		c.mentions, isValid = parseMentions(value)
+		return "an array of up to 8 names, each of 1 to 40 letters, digits, hyphens and underscores", isValid
 	case "reverse":
 		c.page.Reverse = value.Type == gjson.True
 		return "a boolean", value.IsBool()
@@ -120,8 +126,8 @@ func (c *command) validateFields() error {
 	needsKey := c.op == opPut || c.op == opDelete || c.op == opMerge
 	needsValue := c.op == opPut || c.op == opAppend || c.op == opCursor || c.op == opMerge
 	switch {
-	case !needsKey && !needsValue && c.op != opGet:
-		return fmt.Errorf("op must be put, merge, delete, append, get or cursor, not %.40q", c.op)
+	case !needsKey && !needsValue && c.op != opGet && c.op != opDuplicate:
+		return fmt.Errorf("op must be put, merge, delete, append, get, cursor or duplicate, not %.40q", c.op)
 	case c.id == "" && c.op != opCursor:
 		return fmt.Errorf("op %s needs an id", c.op)
 	case needsKey && !c.hasKey:

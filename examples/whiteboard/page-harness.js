@@ -82,8 +82,11 @@ export class GatewayProxy {
   #forwardConnection(client) {
     if (this.#isDisconnected) return client.destroy();
     const gateway = connect(new URL(cluster.listNodes("gateway")[0].url).port, "127.0.0.1");
-    this.#connections.push({ client, gateway });
+    const connection = { client, gateway };
+    this.#connections.unshift(connection);
     client.prependOnceListener("data", (upgrade) => {
+      // The last connection is that of the board, and not that of the inbox.
+      if (!upgrade.includes("inbox-")) this.#connections = [...this.#connections.filter((other) => other !== connection), connection];
       const index = upgrade.indexOf("&roomd_cursor=");
       if (index >= 0 && !this.allowsReplay) upgrade.write("&unused_value=", index);
     });

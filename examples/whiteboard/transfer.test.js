@@ -35,6 +35,7 @@ async function openEditor(balancerUrl, room, name) {
   const editor = { page, room, name, itemCount: 0, connectionCount: 0, envelopes: [], errors: [] };
   page.on("pageerror", (error) => editor.errors.push(error));
   page.on("websocket", (connection) => {
+    if (connection.url().includes("inbox-")) return;
     editor.connectionCount++;
     connection.on("framereceived", ({ payload }) => editor.envelopes.push(String(payload)));
   });

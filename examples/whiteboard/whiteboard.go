@@ -82,12 +82,16 @@ func (b *board) OnFrame(room roomd.Object, socket roomd.Socket, frame roomd.Fram
 	var command command
 	err := command.parseFrame(frame)
 	if err == nil {
-		// A call that exceeds a limit has no effect, nor has a refused merge, so the socket can stay open.
-		if err = b.runCommand(room, socket, &command); !errors.Is(err, roomd.ErrLimitExceeded) && !errors.Is(err, errMergeRefused) {
+		if err = b.runCommand(room, socket, &command); !isRefusal(err) {
 			return err
 		}
 	}
 	return socket.Send(roomd.Frame{Data: encodeError(command.id, err)})
+}
+
+// isRefusal reports whether err is that of a command without effect, so that the socket can stay open.
+func isRefusal(err error) bool {
+	return errors.Is(err, roomd.ErrLimitExceeded) || errors.Is(err, errMergeRefused) || errors.Is(err, errDuplicateRefused)
 }
 
 func (b *board) runCommand(room roomd.Object, socket roomd.Socket, command *command) error {
@@ -98,6 +102,8 @@ func (b *board) runCommand(room roomd.Object, socket roomd.Socket, command *comm
 		return b.handleGet(room, socket, command)
 	case opMerge:
 		return b.handleMerge(room, socket, command)
+	case opDuplicate:
+		return b.handleDuplicate(room, socket, command)
 	default:
 		return b.handleEdit(room, socket, command)
 	}
@@ -120,16 +126,22 @@ func (b *board) handleEdit(room roomd.Object, socket roomd.Socket, command *comm
 
 // publishEdit counts, acknowledges and broadcasts an edit that has been applied.
 func (b *board) publishEdit(room roomd.Object, socket roomd.Socket, command *command, epoch uint64) error {
-	b.version++
-	buffer := make([]byte, 0, frameBufferSize)
-	if err := room.Storage().Put(versionKey, binary.BigEndian.AppendUint64(buffer, b.version)); err != nil {
+	if err := b.incrementVersion(room); err != nil {
 		return err
 	}
-	current := revision{b.version, epoch}
+	buffer, current := make([]byte, 0, frameBufferSize), revision{b.version, epoch}
 	if err := socket.Send(roomd.Frame{Data: appendAck(buffer, command, current)}); err != nil {
 		return err
 	}
-	return room.BroadcastExcept(socket, roomd.Frame{Data: appendUpdate(buffer, command, current)})
+	if err := room.BroadcastExcept(socket, roomd.Frame{Data: appendUpdate(buffer, command, current)}); err != nil {
+		return err
+	}
+	return sendMentions(room, socket, command)
+}
+
+func (b *board) incrementVersion(room roomd.Object) error {
+	b.version++
+	return room.Storage().Put(versionKey, binary.BigEndian.AppendUint64(make([]byte, 0, 8), b.version))
 }
 
 func (b *board) handleGet(room roomd.Object, socket roomd.Socket, command *command) error {

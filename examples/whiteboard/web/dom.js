@@ -11,6 +11,13 @@ export function showNotice(text) {
   findElement("#notice").textContent = text;
 }
 
+/** Returns the URL of this page for the board `id`. */
+export function buildBoardUrl(id) {
+  const parameters = new URLSearchParams(location.search);
+  parameters.set("room", id);
+  return `?${parameters}`;
+}
+
 export function handleSubmit(form, onText) {
   const [input] = form.elements;
   const editor = new TextEditor(input, (edit) => {

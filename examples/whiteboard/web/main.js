@@ -1,7 +1,9 @@
 import { Board } from "./board.js";
 import { callDev, enableControls, showConnection, showPlacement } from "./cluster.js";
 import { shareCursors } from "./cursors.js";
-import { findElement } from "./dom.js";
+import { findElement, showNotice } from "./dom.js";
+import { enableDuplication } from "./duplicate.js";
+import { getHandle, getInboxId, showInbox } from "./inbox.js";
 import { Replica } from "./replica.js";
 import { Room } from "./room.js";
 import { showChat, showDocument } from "./sidebar.js";
@@ -12,19 +14,24 @@ const CHAT_PAGE_SIZE = 50;
 
 const parameters = new URLSearchParams(location.search);
 const roomName = parameters.get("room") || "demo";
-const roomPath = `/rooms/whiteboard/${encodeURIComponent(roomName)}`;
+const getRoomPath = (id) => `/rooms/whiteboard/${encodeURIComponent(id)}`;
+const roomPath = getRoomPath(roomName);
 const name = parameters.get("name") || `Guest ${Math.floor(Math.random() * 1000)}`;
 const user = { name, color: [...name].reduce((sum, character) => sum + character.codePointAt(0), 0) % COLOR_COUNT };
 findElement("#room-name").textContent = roomName;
 
 const { gateways, hosts } = await callDev("GET", "/cluster");
-const room = new Room(gateways.map((gateway) => gateway + roomPath));
+const connectRoom = (id) => new Room(gateways.map((gateway) => gateway + getRoomPath(id)));
+const room = connectRoom(roomName);
 const shapes = new Replica(room, "");
 const items = new Replica(room, "checklist");
 const messages = new Replica(room, "chat", CHAT_PAGE_SIZE);
 shareCursors(room, new Board(shapes), user);
 showDocument(items);
 showChat(messages, user);
+showInbox(connectRoom(getInboxId(roomName, getHandle(name))), getHandle(name));
+room.addFrameListener("error", ({ id, message }) => id === undefined && showNotice(`Error: ${message}`));
+enableDuplication(room);
 showSaveStatus(room, [shapes, items, messages]);
 showConnection(room);
 showPlacement(room, roomPath, hosts);

@@ -65,9 +65,9 @@ export class Replica {
   }
 
   /** Until the room generates the entry's key, it is shown under `draftKey`, which sorts last. */
-  appendValue(value) {
+  appendValue(value, mentions) {
     const draftKey = `~${generateKey()}`;
-    this.#editDraft(draftKey, (draft) => (draft.creation = { op: "append", value: { ...value, draftKey } }));
+    this.#editDraft(draftKey, (draft) => (draft.creation = { op: "append", mentions, value: { ...value, draftKey } }));
   }
 
   mergeFields(key, fields) {

@@ -1,4 +1,5 @@
 import { bindEntries, findElement, findEntryKey, handleSubmit } from "./dom.js";
+import { listMentions } from "./inbox.js";
 import { hasFields } from "./replica.js";
 
 export function showChat(messages, user) {
@@ -16,7 +17,7 @@ export function showChat(messages, user) {
   earlierButton.addEventListener("click", () => messages.loadEarlierPage());
   messages.onPage = (hasMore) => (earlierButton.hidden = !hasMore);
   handleSubmit(findElement("#chat form"), (text) => {
-    messages.appendValue({ ...user, text });
+    messages.appendValue({ ...user, text }, listMentions(text));
     findElement("#history").scrollTop = 0; // The scroll origin is the bottom edge.
   });
 }
