@@ -77,7 +77,7 @@ A gateway's iteration takes 20 ms at the median and about 100 ms at p99, and an 
 | Twice the capacity | 479, 303, 246 | 216, 194, 186 | Held three times |
 | Three times | No figure, 250, no figure | 534, 416, 409 | Violated in the first and third run, in three rooms in all. The reported waits were 10.29 and 10.33 s. |
 
-**Both goals are still missed.** An untested guess for P5: bytes that a read leaves in the kernel get a new arrival time at each postponed read, so those delays can add up.
+**Both goals were still missed.** The cause of the P5 violations was [found later](unread-input.md).
 
 ## Rejoins
 

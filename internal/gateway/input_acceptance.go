@@ -51,7 +51,7 @@ func (s *socket) decideAcceptance(now env.Instant) acceptance {
 		st.hasDeferredInput = true
 		return deferredAcceptance
 	}
-	return newAcceptance(now)
+	return newAcceptance(s.getArrivalTime(now))
 }
 
 // hasBackpressure reports whether the room's further input is deferred. While the link is overloaded,
@@ -82,6 +82,7 @@ func (s *socket) recordUnreadInput(now env.Instant) {
 	s.hasUnreadInput = true
 	s.isUnreadInputDeferred = accepted.isDeferred
 	s.unreadAcceptTime = cmp.Or(accepted.time, now)
+	s.trackArrivals()
 }
 
 // findSendersOfDeferredInput returns the senders of the frames in events, or nil if the stream has no deferred input.

@@ -38,8 +38,10 @@ func (s *socket) GetReadLimit() int {
 		}
 	}
 	s.isResumed = false
+	s.trackArrivals()
 	switch {
 	case s.isDraining():
+		s.forgetArrivals()
 	case s.state != socketOpen:
 		return maxReadSize
 	case s.reservation == nil && !hasBudget:
@@ -48,6 +50,7 @@ func (s *socket) GetReadLimit() int {
 	case s.backlog.canPostponeRead(now):
 		s.recordUnreadInput(now)
 	case !s.tryAdmitRead(s.lastActive):
+		s.forgetArrivals()
 	case s.backlog != nil:
 		s.backlog.beginLargeRead()
 		return st.input.getReadSize(min(st.input.frames.GetFreeBytes(), st.input.getUnreservedBytes(), st.worker.config.SocketInputLimit-s.inputBytes), st.sockets.Len())

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/env/arrival"
 )
 
 const (
@@ -47,6 +48,7 @@ type conn struct {
 	hasBatchedSend bool
 	hasSendFailed  bool // a send has consumed the socket's error
 	registered     interest
+	arrivals       *arrival.History // or nil
 	guard          *descriptorGuard // counts the descriptor, if a guarded listener has accepted it
 }
 
@@ -133,7 +135,10 @@ func (c *conn) readInput() {
 	if c.class == classDefault {
 		c.loop.CountSource(uint64(c.fd))
 	}
-	if isBufferFull := c.readOnce(); isBufferFull && c.hasDescriptor() {
+	c.beginRead()
+	isBufferFull := c.readOnce()
+	c.loop.read.conn = nil
+	if isBufferFull && c.hasDescriptor() {
 		c.loop.ready.addEvent(readiness{c.fd, readyConditions{isReadable: true}}, c.class)
 	}
 }
@@ -148,6 +153,7 @@ func (c *conn) readOnce() (isBufferFull bool) {
 		return false
 	}
 	size, err := receiveBytes(c.fd, c.loop.readBuffer[:limit])
+	c.recordRead(size, limit)
 	if size >= minBulkReadSize {
 		c.loop.hasBacklog = true
 	}

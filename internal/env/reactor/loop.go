@@ -43,6 +43,7 @@ type Loop struct {
 	poller     *poller
 	pollables  []pollable // indexed by file descriptor
 	ready      readyQueue
+	read       currentRead
 	readBuffer []byte
 	sendBatch  sendBatch
 	random     *rand.Rand

@@ -22,6 +22,7 @@ func (c *conn) SetPriority(priority env.Priority) {
 // queueEvents takes a result of the poller. That reports descriptors round-robin, so it would reach
 // a link only once per pass over all ready clients. After a full batch, every link therefore counts as ready.
 func (l *Loop) queueEvents(events []readiness) {
+	l.ready.pollTime = l.iterationStart
 	for _, event := range events {
 		l.ready.addEvent(event, l.getClass(event.fd))
 	}

@@ -53,6 +53,10 @@ type readyQueue struct {
 	conditions []readyConditions
 	// serveTimes is indexed by descriptor, and has the time at which each was last served.
 	serveTimes []env.Instant
+	// queueTimes is indexed by descriptor, and has the pollTime at which each was last queued.
+	queueTimes []env.Instant
+	// pollTime is that of the latest result of the poller.
+	pollTime env.Instant
 	// lastStartTime is that of the last call to serveEvents.
 	lastStartTime env.Instant
 }
@@ -62,6 +66,7 @@ func (q *readyQueue) addEvent(event readiness, class readyClass) {
 	if missingCount := event.fd + 1 - len(q.conditions); missingCount > 0 {
 		q.conditions = append(q.conditions, make([]readyConditions, missingCount)...)
 		q.serveTimes = append(q.serveTimes, make([]env.Instant, missingCount)...)
+		q.queueTimes = append(q.queueTimes, make([]env.Instant, missingCount)...)
 	}
 	if class == classDefault && q.lastStartTime.Sub(q.serveTimes[event.fd]) >= quietTime {
 		class = classQuiet
@@ -69,6 +74,7 @@ func (q *readyQueue) addEvent(event readiness, class readyClass) {
 	queued := &q.conditions[event.fd]
 	if *queued == (readyConditions{}) {
 		q.classes[class].PushBack(event.fd)
+		q.queueTimes[event.fd] = q.pollTime
 	}
 	queued.isReadable = queued.isReadable || event.isReadable
 	queued.isWritable = queued.isWritable || event.isWritable

@@ -219,6 +219,12 @@ func (c *Conn) IsConnecting() bool { return c.raw.IsConnecting() }
 // GetTCPStatus implements [env.GetTCPStatus]. It counts encrypted bytes.
 func (c *Conn) GetTCPStatus() env.TCPStatus { return env.GetTCPStatus(c.raw) }
 
+// GetInputTime implements [env.InputTimer].
+func (c *Conn) GetInputTime() env.Instant { return env.GetInputTime(c.raw) }
+
+// SetInputHorizon implements [env.InputTimer]. It counts encrypted bytes.
+func (c *Conn) SetInputHorizon(size int) { env.SetInputHorizon(c.raw, size) }
+
 // Cork implements [env.Cork].
 func (c *Conn) Cork() { env.Cork(c.raw) }
 
