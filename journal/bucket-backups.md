@@ -31,7 +31,28 @@ That is one PUT per second, and adds up to 1.5 s to the lag. These figures are c
 **Parts.** The SDK's uploader has one part size, and an upload at most 10,000 parts. 8 MiB would limit a file to 78 GiB, and 64 MiB would need gigabytes for the concurrent bases of a large cluster.
 Parts therefore start at 8 MiB, and double after every 1,000.
 
+## Superseded writers
+
+A writer can upload one segment after its successor has started. At first `erase` missed that object, and left the erased value in the bucket after 3 of 3 takeovers from a paused writer.
+It now lists the bucket, and so does the successor every minute, because the paused writer may resume only after the `erase`.
+
+That writer also renews its leases until its next save fails. To a store, this looks like a backup on a copy of the directory, so `erase` reported a stopped backup for 7 days.
+Only the writer knows the difference, so it now tells the stores before it exits. One that is killed first is still reported.
+Deriving the process ID from the bucket's URL was rejected: two servers can have the same URL, and a copy would then answer for the original.
+
+## Downloads
+
+A tester restored 185 MB from 75 segments in 63 s, with 40 ms per request. Each segment cost four serial requests for its footer and index, and its downloads then grew from 128 KiB, one at a time.
+A reader now keeps a file's last 128 KiB, fetches the footers and first blocks of all segments concurrently, and reads up to 6 MiB ahead. These were measured only together,
+with 14 listed segments and 129 MB of live data, MinIO behind a proxy that adds 40 ms, alternately, on 3 CPUs of a shared machine:
+
+| Command | Before | After |
+|---|---|---|
+| `check-backup` | 9.6, 10.6, 10.5 s | 2.2, 2.1, 2.4 s |
+| `restore --overwrite --max-rate 0` | 15.7, 18.1, 15.6 s | 7.8, 5.6, 8.3 s |
+
+`restore` still reads everything twice, because it verifies a backup before it changes a room.
+
 ## Not done
 
-Nothing has run against Amazon S3 itself. Parts upload one at a time. A superseded writer's last upload stays until the next start or `erase`.
-At first `erase` missed that object, and left the erased value in the bucket after 3 of 3 takeovers from a paused writer. It now lists the bucket.
+Nothing has run against Amazon S3 itself. Parts upload one at a time.

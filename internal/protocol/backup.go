@@ -63,6 +63,8 @@ type ExportRequest struct {
 	Process uint64
 	// MinKey, in a request after the first, skips the lower keys of the room that continues. It needs [Format6].
 	MinKey []byte
+	// IsSuperseded, in a renewal, says that Process ends because another one has taken over its location.
+	IsSuperseded bool
 }
 
 // ContainsRoom reports whether room is in [Start, End).
@@ -123,12 +125,15 @@ func (m *ExportRequest) VisitFields(c *wire.Codec) {
 		wire.Uint(c, &m.Reader)
 		wire.List(c, &m.RenewedLeases)
 	}
-	if c.HasMoreIf(m.NextErasure != 0 || len(m.MinKey) > 0) {
+	if c.HasMoreIf(m.NextErasure != 0 || len(m.MinKey) > 0 || m.IsSuperseded) {
 		wire.Uint(c, &m.NextErasure)
 		wire.Fixed64(c, &m.Process)
 	}
-	if c.HasMoreIf(len(m.MinKey) > 0) {
+	if c.HasMoreIf(len(m.MinKey) > 0 || m.IsSuperseded) {
 		wire.Bytes(c, &m.MinKey)
+	}
+	if c.HasMoreIf(m.IsSuperseded) {
+		wire.Bool(c, &m.IsSuperseded)
 	}
 }
 

@@ -88,7 +88,11 @@ func (c *Client) WriteContinuously(ctx context.Context, files location.Directory
 	workers.Go(func() error { return directory.runScrubs(ctx) })
 	workers.Go(func() error { return r.runSaves(ctx) })
 	r.renewLeases(ctx)
-	return cmp.Or(workers.Wait(), r.saveProgress())
+	err = cmp.Or(workers.Wait(), r.saveProgress())
+	if errors.Is(err, location.ErrSuperseded) {
+		r.reportSupersession(context.WithoutCancel(ctx))
+	}
+	return err
 }
 
 func (c *Client) newRecorder(directory *backupDirectory, options ContinuousOptions) *recorder {

@@ -10,7 +10,11 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-const leaseRenewalInterval = time.Second
+const (
+	leaseRenewalInterval = time.Second
+	// supersessionTimeout is how long a silent store delays the exit of a superseded backup.
+	supersessionTimeout = 5 * time.Second
+)
 
 // renewLeases makes every replica retain the commits after the saved positions, until ctx ends. It is independent of
 // the snapshots, so a shard that waits for a long export or gets a new leader still needs no copy of whole rooms.
@@ -48,6 +52,28 @@ func (r *recorder) renewStoreLeases(ctx context.Context, store admin.NodeStatus)
 			return
 		}
 	}
+}
+
+// reportSupersession keeps the stores from listing this process as a stopped backup, which an erasure would report.
+// A store that does not get the message lists it, which causes only that warning.
+func (r *recorder) reportSupersession(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, supersessionTimeout)
+	defer cancel()
+	var requests sync.WaitGroup
+	for _, node := range r.status.Load().Nodes {
+		request := r.buildRenewal(node.ID)
+		if request == nil {
+			continue
+		}
+		request.IsSuperseded = true
+		requests.Go(func() {
+			var l *requestLink
+			r.runOnLoop(func() { l = r.dialLink(node, protocol.ClassBulk) })
+			defer r.runOnLoop(l.link.Close)
+			_, _ = sendRequest[*protocol.ExportReply](ctx, r.Client, l, request)
+		})
+	}
+	requests.Wait()
 }
 
 // buildRenewal returns nil if store has no replica of a data shard.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,6 +26,8 @@ type idleStore struct {
 	renewals chan protocol.ShardPosition
 	// isFailing belongs to the loop.
 	isFailing bool
+	// hasSupersession says that a renewal has had IsSuperseded.
+	hasSupersession atomic.Bool
 }
 
 func startIdleStore(t *testing.T) *idleStore {
@@ -53,6 +56,8 @@ func (s *idleStore) OnMessage(l *link.Link, message protocol.Message) {
 	switch {
 	case s.isFailing:
 		reply.Error = "injected failure"
+	case request.IsSuperseded:
+		s.hasSupersession.Store(true)
 	case len(request.RenewedLeases) > 0:
 		s.renewals <- request.RenewedLeases[0]
 	case request.Since == nil:
@@ -197,4 +202,25 @@ func TestExcessOmissionsBecomeAGap(t *testing.T) {
 	shard.limitOmissions()
 	require.Len(t, shard.Omissions, maxShardOmissions)
 	require.Equal(t, []Gap{{Start: start.Add(maxStateAge), End: start.Add(time.Minute)}}, shard.Gaps)
+}
+
+// supersededDirectory gets another writer after its first manifest.
+type supersededDirectory struct{ location.LocalDirectory }
+
+func (d supersededDirectory) WriteManifest(data []byte) error {
+	if _, err := d.ReadManifest(); err == nil {
+		return location.ErrSuperseded
+	}
+	return d.LocalDirectory.WriteManifest(data)
+}
+
+func TestOnlyASupersededBackupTellsTheStoresToForgetIt(t *testing.T) {
+	store := startIdleStore(t)
+	require.NoError(t, store.runBackup(t, t.TempDir(), func() bool { return true }))
+	require.False(t, store.hasSupersession.Load())
+
+	files := supersededDirectory{location.LocalDirectory(t.TempDir())}
+	err := store.client.WriteContinuously(t.Context(), files, ContinuousOptions{Retention: time.Hour, OnFailure: func(error) {}})
+	require.ErrorIs(t, err, location.ErrSuperseded)
+	require.Eventually(t, store.hasSupersession.Load, time.Minute, time.Millisecond)
 }

@@ -59,6 +59,8 @@ type entry struct {
 	renewalUnixSeconds int64
 	// isReplaced says that another process of the reader has started, and that this one has not renewed since.
 	isReplaced bool
+	// isSuperseded says that the process has confirmed that, so a renewal that was still in transit changes nothing.
+	isSuperseded bool
 }
 
 func (e *entry) VisitFields(c *wire.Codec) {
@@ -96,14 +98,22 @@ func (t *Table) RecordRenewal(request *protocol.ExportRequest) {
 	index := slices.IndexFunc(t.entries, func(e entry) bool {
 		return e.backup.Reader == request.Reader && e.backup.Process == request.Process
 	})
-	if index < 0 || t.entries[index].isReplaced || t.entries[index].backup != renewed.backup {
+	if index >= 0 && t.entries[index].isSuperseded {
+		return
+	}
+	// Its location still has data, so the process stays listed until the table has its successor.
+	renewed.isSuperseded = request.IsSuperseded && slices.ContainsFunc(t.entries, func(e entry) bool {
+		return e.backup.Reader == request.Reader && e.backup.Process != request.Process && !e.isReplaced
+	})
+	renewed.isReplaced = renewed.isSuperseded
+	if index < 0 || renewed.isReplaced || t.entries[index].isReplaced || t.entries[index].backup != renewed.backup {
 		t.nextSaveTime = 0
 	}
 	if index >= 0 {
 		t.entries[index] = renewed
 	} else {
 		for other := range t.entries {
-			if t.entries[other].backup.Reader == request.Reader {
+			if t.entries[other].backup.Reader == request.Reader && !request.IsSuperseded {
 				t.entries[other].isReplaced = true
 			}
 		}

@@ -78,3 +78,20 @@ func TestBackupOnACopyOfTheDirectoryDoesNotAnswerForTheOriginal(t *testing.T) {
 	s.renewLeases(2)
 	require.Equal(t, []uint64{1, 2}, s.listProcesses())
 }
+
+func TestSupersededProcessIsNotListedAlthoughItRenewedAfterItsSuccessor(t *testing.T) {
+	for name, test := range map[string]struct{ renewals, expected []uint64 }{
+		"takeover":                {[]uint64{1, 2, 1}, []uint64{2}},
+		"its first message":       {[]uint64{2}, []uint64{2}},
+		"the successor is silent": {[]uint64{1}, []uint64{1}},
+	} {
+		s := startStore(t)
+		s.renewLeases(test.renewals...)
+		s.RecordRenewal(&protocol.ExportRequest{Reader: 7, Process: 1, NextErasure: 1, IsSuperseded: true})
+		s.world.RunFor(time.Second)
+		s.renewLeases(1) // It was in transit.
+		require.Equal(t, test.expected, s.listProcesses(), name)
+		s.restartStore()
+		require.Equal(t, test.expected, s.listProcesses(), name)
+	}
+}
