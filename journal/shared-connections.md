@@ -43,4 +43,7 @@ reads on for up to a second, and would have discarded that token. The denial now
 ## The provider's test suite
 
 Hocuspocus 4.11 has 80 tests in `tests/provider` and `tests/providerwebsocket`, of which 19 configure a server hook.
-The other 61 pass against a local cluster, as they did before.
+The other 61 pass against a local cluster, as they did before, with a stand-in for the test runner. One of them allows 200 ms for a handshake, and failed once when all 25 files ran together.
+
+With `onAuthenticate` forwarded from `Options.Authorize`, 14 more can run. 74 of those 75 pass, against 71 before. The three new ones retry a refused token on the same connection.
+The last also needs the server's `openDirectConnection`.
