@@ -207,12 +207,16 @@ func (r *Room) checkPause(s *socket, record *Record) {
 	if cause == nil || record.Time-r.getDueTime(cause) <= min(r.options.MaxPause, r.options.MaxHandoffPause) {
 		return
 	}
+	arrivalTime := record.Time - record.ReadDelay
+	if record.Code == protocol.CloseAbnormal { // A FIN or a reset has no data, so the kernel reports the age of an earlier frame.
+		arrivalTime = record.Time
+	}
 	checkWait := func(rule, description string, start, end, deduction, limit time.Duration) {
 		gatewayDowntime := r.gatewayDowntimes[s.gateway]
 		wait := end - min(start, end) - deduction - gatewayDowntime.sumOverlap(start, end)
 		connectedWait := wait - s.pathDowntime.sumOverlapOutside(gatewayDowntime, start, end)
 		// The other deductions may cover the same time as a read delay or a shared delay, so they are not added to those.
-		if connectedWait > limit && min(record.Time-record.ReadDelay, end-s.findLongestSharedDelay(start, end))-start <= limit {
+		if connectedWait > limit && min(arrivalTime, end-s.findLongestSharedDelay(start, end))-start <= limit {
 			r.countExcusedSocket(s)
 		} else if connectedWait > limit {
 			message := fmt.Sprintf("socket %d stayed open for %v %s, limit %v", s.number, connectedWait.Round(time.Millisecond), description, limit)

@@ -30,6 +30,7 @@ func TestReadDelayExcusesOnlyAFrameThatArrivedInTime(t *testing.T) {
 		edit + "wait 4s; shared-delay 1 age_ms=1500" + ack + "read_delay_ms=1500":      false,
 		edit + "wait 5s" + ack + "read_delay_ms=2000 transfer_seconds=2":               false,
 		edit + "wait 4s; close 1 code=1013 detail=handoff_timeout read_delay_ms=2000":  true,
+		edit + "wait 30s; close 1 code=1006 read_delay_ms=30000":                       false,
 		edit + "path-down 1; wait 1s; path-up 1; wait 3s" + ack + "read_delay_ms=1000": false,
 	} {
 		report := Check(parseScript(t, script), Options{})
