@@ -73,3 +73,24 @@ The next gains therefore come from fewer packets, and from moving a starved gate
 
 **Question.** An overloaded gateway now needs [58% of its packets](gateway-packets.md), reacts to steal time, and waits out a stall. Joins have [more permits](join-capacity.md) where latency and not capacity limits them.
 All of that is simulated, or forced on one machine. Does it end the closes on machines with real steal time, and bring the recovery below 20 s? A slice has too few machines to contain a starved one.
+
+**Answer.** Partly. The run of cd6b152e failed too. It used the same inventory and timetable, once, on other machines, and cost 244 core-hours. The whiteboard had no grace period yet, so no client got a replay.
+
+| | 19a2a38d | cd6b152e |
+|---|---|---|
+| Deploy of 306 hosts | 216 s, 2,499 moves/s | 217 s, 2,279 moves/s |
+| Sockets that clients saw close in it | 7,497 | **4,886.** Gateways counted 4,783 on one machine, and 4 on the other 89. |
+| The same in the 25 s before it; in the 23 s after it | 7,544; not counted | 9; **6,269,** on that machine |
+| Transfers | 35,198 in the deploy | 226,866 in the whole run |
+| Edits: p50, p99 (the floor's), in ms | 52, 836 (37, 224) | 59, 729 (41, 257) |
+| p99 near a move; of the busy rooms | 7,471; 598 | 4,063; 467 |
+| Sockets outside the cut zone that closed in the cut | 33 | **10,044** |
+| 99.9% served after the verified heal | 30.1 s | 18.4 s; **20.2 s** in the busy rooms |
+| Closes for a stall while the clients connected | 1,070 | **1,566** |
+| P1 to P4 | Held, without the final read | Held, with it |
+| P5 | Violated in 742 rooms | **Violated in 626,** on 68 generator machines |
+| Cores of gateways, hosts and stores | 49, 39, 17 | 47, 40, 20 |
+| Cores withheld from the median and the 90th percentile host machine | 0.40, 0.93 | 0.52, 1.35 |
+
+The probe timed out on six generator machines, which may make the floor too low. Two runs on different machines cannot separate a change's effect from that of the machines.
+[Gateway packets](gateway-packets.md) has the analysis of the starved machine and of P5, and [takeovers](fleet-takeovers.md) that of the cut.
