@@ -122,6 +122,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [Waiting once instead of at every hop](batching.md)
 - [The cost of an edit at ordinary load](wake-ups.md)
 - [One adaptive period per event loop](loop-period.md)
+- [Input that skips the period](prompt-input.md)
 - [What a store costs per edit](store-cost.md)
 - [Cheaper commits: one leader, a deferred follower and fewer links](cheaper-commits.md)
 - [Allocation, huge pages, PGO and GC headroom](allocation.md)
