@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 )
 
 type fakeRuntime struct {
@@ -115,4 +117,21 @@ func TestConcurrentRoomsLeaveNoInstance(t *testing.T) {
 		require.Empty(t, s.runtime.instances)
 		require.Zero(t, s.leaseCount)
 	}
+}
+
+// Loading a large script into a new runtime takes tens of milliseconds, which an awake room must not wait for.
+func TestWakingRoomsDoNotMakeAnAwakeRoomLoadTheScript(t *testing.T) {
+	if knownissue.ExpectFailure(t, "the awake room waited for a new runtime") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		p := newTestPool()
+		awakeRoom := addRooms(t, p, 1)[0]
+		for range 4 * sharedCount {
+			acquireLease(t, p, nil).GetRuntime().waitDuration.Store(int64(time.Second))
+		}
+		runtimeCount := p.CountRuntimes()
+		acquireLease(t, p, awakeRoom)
+		require.Equal(t, runtimeCount, p.CountRuntimes(), "the awake room waited for a new runtime")
+	})
 }
