@@ -50,9 +50,16 @@ These are copies of 64 MiB into a new room, with 500 edits per second in the sou
 | 2 | 0.8, 0.8, 1.9, 1.4 | 3.6, 4.0, 12.9, 9.6 | 17, 21, 42, 34 | 2.4, 2.6, 31, 7.1 |
 | **1** | 1.2, 1.4, 1.9, 1.8, 1.3, 2.7 | 3.3, 3.6, 5.5, 5.3, 3.1, 9.3 | 18, 16, 21, 48, 23, 66 | 3.5, 8.2, 83, 41, 14, 53 |
 | 2, and one part per 9 ms | 2.4, 2.4, 2.6, 2.4 | 4.7, 1.7, 4.4, 2.8 | 24, 13, 37, 41 | 6.4, 6.4, 40, 4.9 |
+| 1, later in the day | 1.0, 1.2, 1.1, 1.0, 1.5, 1.5 | 2.7, 2.7, 2.7, 2.5, 3.7, 3.7 | 12, 13, 11, 14, 16, 22 | 4.8, 74, 19, 3.0, 8.7, 3.2 |
+| 1, with parts of 96 KiB | 1.7, 1.6, 1.8, 1.7 | 2.4, 2.1, 2.3, 2.0 | 11, 11, 13, 12 | 8.2, 6.0, 2.9, 4.8 |
 
-One part halves the rise of the median under contention. Pacing used most of the 3 s and did not lower the p99, so the tail is not the queue of parts. Its cause was not isolated:
+One part halves the rise of the median under contention. Neither pacing nor smaller parts took the p99 below 11 ms, so the tail is not the queue of parts. Its cause was not isolated:
 the source's host does nothing for a copy, which leaves the shared CPUs and the stores' checkpoints. The goal of twice the usual p99 was missed whenever the machine was quiet.
+
+## Checks
+
+One test stops the source's host or the target's at every 4 ms of a copy and of a restore. Without the receipt, it finds a copy that runs twice.
+In the simulator and in `chaos`, each key of a room follows from its version, so a reader recognizes any partial or mixed state.
 
 ## Not done
 
