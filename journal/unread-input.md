@@ -11,7 +11,7 @@ The gateway closed on time by its own clock: 764 closes had ages of 9.25 to 9.38
 A traced socket showed why. It was read four times, 16 KiB each, 0.13 to 0.54 s apart, because a round of the ready sockets took that long.
 Its receive window was closed meanwhile, and 0.5 MB followed in the next 0.2 s. Every read counted as the arrival of its bytes.
 
-**The broken rule:** a frame's time begins on arrival, unless it meets backpressure. The earlier guess, postponed reads, was wrong for this socket, which was never paused. Join permits play no part in it.
+**The broken rule:** a frame's time begins on arrival, unless it meets backpressure. The earlier guess, postponed reads, was wrong for this socket, which was never paused.
 
 The event loop now reports since when the first byte of a read has waited (`internal/env/arrival`). That is the poller's report, or an earlier one if a read has left input behind.
 From 48 KiB of waiting input the window may be closed, so the client's further bytes get that time too, up to the socket's input limit. Backpressure discards the times.
@@ -48,13 +48,30 @@ Five gateways, five generators, the stores and the hosts share the four cores. T
 | Arrival times, and idle rooms attach in order of their last edit | 4 of 6 | 4,124 to 23,300 |
 | That, and a tick closes at most 1,024 idle sockets | 2 of 9 | 8,862 to 17,156 |
 
-**Neither variant showed a gain, so only the arrival times were kept.** They were not run alone here. A limit of 256 closes per tick, in one run, shortened the gaps to 0.34 s. But closing then competed with the rejoins, and ended after 5.9 s.
+**Neither variant showed a gain, so only the arrival times were kept.** A limit of 256 closes per tick, in one run, shortened the gaps to 0.34 s. But closing then competed with the rejoins, and ended after 5.9 s.
 **P5 still fails in this workload,** as on [any starved gateway](bugs/late-close-on-a-delayed-gateway.md). The takeover needs more CPU time than its 2 s have, and the closes need more again.
 A remedy must make the takeover cheaper, or tell a gateway which of its idle rooms have been edited, so that it need not close the others.
 
+## The committed build
+
+Six clusters ran at a time. **All three runs were disturbed:** the virtual CPUs waited for 37, 103 and 429 s.
+
+| Workload | Rooms that violated P5 | Closed sockets | Steady rooms' p99 (ms) |
+|---|---|---|---|
+| `overload-3x` | 0, 0, 0 | 627, 725, 835 | 950, 438, 393 |
+| `overload-2x` | 0, **1**, 0 | 306, 218, 361 | 638, no figure, 307 |
+| `host-crash` | 0, 0, **2**, 0, **8**, 0. The first two each had excused sockets. | 12,005 to 24,900 | |
+| The same with `joinscale.MaxScale = 1` | None in six, and none excused | 9,406 to 19,418 | |
+
+**The violation in `overload-2x` is unexplained.** Its report was not kept, and no close in that run came after more than 9.7 s. Most of the 23 rooms above had no late close either.
+A candidate is input that the gateway defers while the checker sees less than 512 KiB unanswered.
+
+**The join permits are still suspected in `host-crash`.** With them, four of six runs had a report or an excuse, and none of six without, as in the earlier series. Each variant always had the same cores.
+The late frames had waited over 3 s in the generator's kernel, so faster rejoins may starve the generators. That was not traced.
+
 ## Where the other rooms wait
 
-Nothing was changed for these two goals. The figures are from the two undisturbed runs above.
+Nothing was changed for these two goals. The figures are from the two undisturbed runs of the first table.
 
 **Steady rooms in an overload.** Their edits of over 200 ms waited, on average, 85 ms until the gateway sent them and 180 ms for the answer. Over a third of them were in the overload's first second.
 A shortened `overload-2x`, with 15 of its 25 s overloaded, had a p99 of 335, 385 and 512 ms. Its last run printed no verdict, for an unknown reason.
