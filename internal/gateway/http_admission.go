@@ -53,6 +53,8 @@ func (c *httpConn) admitRequest(authorizationError error) {
 		c.refuseRequest(closeUnknownType)
 	case c.isUpgrade && w.overload.RefusesJoins():
 		c.refuseRequest(refuseDegraded)
+	case c.isTransferLate():
+		c.refuseRequest(refuseLateTransfer)
 	case c.isUpgrade:
 		c.queueJoin()
 	default:

@@ -1,6 +1,10 @@
 package simenv
 
-import "github.com/mabrook-studio/roomd/internal/env"
+import (
+	"time"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+)
 
 // pendingAck is the acknowledgment of one write.
 type pendingAck struct {
@@ -8,10 +12,14 @@ type pendingAck struct {
 	arrival   env.Instant
 }
 
+func (c *conn) getRouteDelays() (roundTrip, returnDelay time.Duration) {
+	returnDelay = c.network.getLatency(route{c.route.to, c.route.from}).Min
+	return c.network.getLatency(c.route).Min + returnDelay, returnDelay
+}
+
 // expectAck accounts for s, which the peer's kernel acknowledges on arrival, whether or not the peer reads.
 func (c *conn) expectAck(s *segment) {
-	returnDelay := c.network.getLatency(route{c.route.to, c.route.from}).Min
-	roundTrip := c.network.getLatency(c.route).Min + returnDelay
+	roundTrip, returnDelay := c.getRouteDelays()
 	if c.status.WrittenBytes == 0 || roundTrip < c.status.MinRoundTrip {
 		c.status.MinRoundTrip = roundTrip
 	}
@@ -32,6 +40,9 @@ func (c *conn) applyAcks() {
 func (c *conn) GetTCPStatus() env.TCPStatus {
 	if c.isClosed() {
 		return env.TCPStatus{}
+	}
+	if c.status.WrittenBytes == 0 { // The route's round trip stands for that of the handshake.
+		c.status.MinRoundTrip, _ = c.getRouteDelays()
 	}
 	c.applyAcks()
 	return c.status
