@@ -53,3 +53,15 @@ func TestLongPauseListsTheEventsOfItsPathAndSamplesExcuseNothing(t *testing.T) {
 	}
 	assert.Equal(t, []Kind{KindSnapshot, KindSendEdit, KindPathDown, KindHandoffEnd, KindPathUp, KindPathSample, KindAck}, kinds)
 }
+
+func TestEditThatAnInputDelayHeldBeyondAHandoffHasTheLongerLimit(t *testing.T) {
+	const outage = "join 1; put 1 id=1 key=a value=1; path-down 1; wait 8s; handoff-end 1 epoch=2; "
+	const delay, ack = "input-delay 1 age_ms=9000; wait 3s; path-up 1; input-resume 1; ", "; ack 1 id=1 version=1 epoch=2"
+	for script, isValid := range map[string]bool{
+		outage + delay + "wait 4s" + ack:             true,
+		outage + delay + "wait 11s" + ack:            false,
+		outage + "wait 3s; path-up 1; wait 4s" + ack: false,
+	} {
+		assert.Equal(t, isValid, Check(parseScript(t, "wait 10s; "+script), Options{}).Err() == nil, script)
+	}
+}

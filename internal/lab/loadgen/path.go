@@ -106,6 +106,7 @@ func (m *pathMonitor) checkPath(waitStart, now time.Duration) {
 	if status.AckedBytes > m.ackedBytes {
 		m.route.recordAck(min(now, m.lastCheckTime+pathCheckInterval))
 	}
+	hasDataInOutage := m.isDown && status.DataAge < now-m.lastCheckTime
 	m.recordProgress(status, now)
 	failureDuration := min(status.UnresponsiveDuration, now-waitStart)
 	if failureDuration > 0 {
@@ -120,7 +121,7 @@ func (m *pathMonitor) checkPath(waitStart, now time.Duration) {
 	}
 	followsFailure := m.isDown || m.isInputDelayed || m.route.isInBackoff(0, now)
 	m.recordState(failureDuration)
-	m.recordInputDelay(status.AwaitsRetransmission && followsFailure, now)
+	m.recordInputDelay(status.AwaitsRetransmission && followsFailure, hasDataInOutage, now)
 	m.recordSample(status, isInBackoff, now)
 	switch {
 	case now < m.nextProbeTime && !m.isDown && !m.isInputDelayed:
@@ -158,11 +159,12 @@ func (m *pathMonitor) recordProgress(status env.TCPStatus, now time.Duration) {
 	m.lastCheckTime = now
 }
 
-// recordInputDelay begins no delay while the path is down, which excuses every wait.
-func (m *pathMonitor) recordInputDelay(isDelayed bool, now time.Duration) {
+// recordInputDelay begins no delay while the path is down, which excuses every wait, unless the gateway's data has arrived meanwhile.
+// That data can end a handoff, which a frame that reaches the gateway later does not overlap.
+func (m *pathMonitor) recordInputDelay(isDelayed, hasDataInOutage bool, now time.Duration) {
 	if !isDelayed {
 		m.endInputDelay()
-	} else if !m.isInputDelayed && !m.isDown {
+	} else if !m.isInputDelayed && (!m.isDown || hasDataInOutage) {
 		m.isInputDelayed = true
 		m.observe(&history.Record{Kind: history.KindInputDelay, Age: now - m.ackedSendTime})
 	}

@@ -124,7 +124,7 @@ func TestBackoffAfterTheGatewaysDataDelaysOnlyUnacknowledgedInput(t *testing.T) 
 		s.waitUntil(s.lastDataTime, never)
 	}
 	s.onPong()
-	assert.Equal(t, []string{"path-down 250ms", "path-up 8.5s", "input-delay 250ms", "input-resume 14s"}, s.events)
+	assert.Equal(t, []string{"path-down 250ms", "input-delay 250ms", "path-up 8.5s", "input-resume 14s"}, s.events)
 	assert.Equal(t, 8*time.Second, shared.lastFailureTime)
 }
 
@@ -146,7 +146,7 @@ func TestInputDelayOmitsFramesThatWereAcknowledgedBeforeTheFirstCheck(t *testing
 		s.now = s.lastDataTime
 		s.monitor.checkPath(0, s.now)
 	}
-	assert.Equal(t, "input-delay 80ms", s.events[len(s.events)-1])
+	assert.Equal(t, []string{"path-down 100ms", "input-delay 80ms", "path-up 8.5s"}, s.events)
 }
 
 // The edit of time zero is acknowledged, and a later one is lost. The gateway's data is arriving, so the kernel reports no unresponsive time.
@@ -167,4 +167,16 @@ func TestMonitorKeepsOnlyTheWritesOfUnansweredRequests(t *testing.T) {
 		monitor.recordRequestWrite(requestWrite{endOffset: uint64(index)}, unansweredCount)
 	}
 	assert.Equal(t, []requestWrite{{endOffset: 3}, {endOffset: 4}}, monitor.requestWrites)
+}
+
+// The gateway's data arrives once, at 8 s. The ping is behind the lost segment, so the path stays down until that is repeated.
+func TestInputDelayBeginsIfDataArrivesWhileThePathIsDown(t *testing.T) {
+	s := newWaitingSocket(new(route), 0)
+	s.conn.status = env.TCPStatus{WrittenBytes: 100, AwaitsRetransmission: true}
+	s.waitUntil(8*time.Second, 0)
+	assert.Equal(t, []string{"path-down 0s"}, s.events)
+	s.lastDataTime = s.now + time.Millisecond
+	s.waitUntil(12*time.Second, 0)
+	s.onPong()
+	assert.Equal(t, []string{"path-down 0s", "input-delay 0s", "path-up 12s", "input-resume 12s"}, s.events)
 }
