@@ -185,7 +185,7 @@ func (r *Report) String() string {
 		fmt.Fprintf(&text, "Client-side outages: %d sockets waited beyond a limit while TCP could not reach their gateway.\n", r.CutOffSocketCount)
 	}
 	if r.ExcusedSocketCount > 0 {
-		fmt.Fprintf(&text, "Excused: %d sockets waited beyond a limit by no more than a delay that all routes of their generator shared, or that of its read.\n", r.ExcusedSocketCount)
+		fmt.Fprintf(&text, "Excused: %d sockets waited beyond a limit by no more than a delay of their own generator, on its routes or in its read.\n", r.ExcusedSocketCount)
 	}
 	if r.IncompleteRoomCount > 0 {
 		fmt.Fprintf(&text, "%d of %d rooms ended with frames missing but not yet overdue: %s.\n",

@@ -131,7 +131,8 @@ func (r *room) checkPaths(w *worker) {
 func (c *client) checkPath(waitStart time.Duration) {
 	w, now := c.worker, c.worker.getTime()
 	c.path.checkPath(waitStart, now)
-	if delay := w.sharedDelays.measureDelay(w.clients, w.generator.routes, now); delay > 0 {
+	delay := w.sharedDelays.measureDelay(w.clients, w.generator.routes, now)
+	if delay = max(delay, w.sharedDelays.measureRouteDelay(c.path, w.loop.GetCPUShortage(), now)); delay > 0 {
 		c.observeRecord(&history.Record{Kind: history.KindSharedDelay, Age: delay})
 	}
 }

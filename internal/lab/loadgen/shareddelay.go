@@ -11,6 +11,9 @@ import (
 // With fewer, the gateways' machines are as likely a cause.
 const minSharedRouteCount = 3
 
+// minGeneratorShortage is the [env.Loop.GetCPUShortage] from which the generator's own machine explains a queue on only some of its routes.
+const minGeneratorShortage = 0.5
+
 // pongSize is the size of a masked frame without payload.
 const pongSize = 6
 
@@ -20,6 +23,8 @@ const pongSize = 6
 // Invariant: the delay exceeds the round trip of no route in use. It is therefore zero while only other loops have sockets on one.
 // A gateway's kernel acknowledges a pong however slow the
 // process is, so neither a slow cluster nor one slow route causes a delay. For example, if 89 routes take 4 s and one takes 30 ms, it is zero.
+//
+// The one exception is a machine that lacks CPU time, whose routes can have separate queues. See [sharedDelayMeter.measureRouteDelay].
 type sharedDelayMeter struct {
 	// probes has an element for each route that has a socket.
 	probes        []*routeProbe
@@ -33,6 +38,8 @@ type routeProbe struct {
 	client *client
 	path   *pathMonitor
 	pongs  []requestWrite
+	// delay is the age of the oldest of pongs at the meter's measurementTime.
+	delay time.Duration
 }
 
 func (p *routeProbe) isOpen() bool { return p.client.hasJoined() && p.client.path == p.path }
@@ -50,6 +57,27 @@ func (m *sharedDelayMeter) measureDelay(clients []*client, routes map[string]*ro
 	}
 	// The delay may have ended since the measurement.
 	return max(m.delay-(now-m.measurementTime), 0)
+}
+
+// measureRouteDelay follows measureDelay. It returns the delay of path's route, if that is attributable to the generator's machine:
+// a hypervisor withholds its CPU time, and at least minSharedRouteCount routes are delayed. The socket's own input must have waited as long.
+func (m *sharedDelayMeter) measureRouteDelay(path *pathMonitor, cpuShortage float64, now time.Duration) (delay time.Duration) {
+	if cpuShortage < minGeneratorShortage {
+		return 0
+	}
+	delayedCount := 0
+	for _, probe := range m.probes {
+		if probe.delay >= minProbedWait {
+			delayedCount++
+			if probe.path.route == path.route {
+				delay = probe.delay - (now - m.measurementTime)
+			}
+		}
+	}
+	if delayedCount < minSharedRouteCount {
+		return 0
+	}
+	return max(min(delay, now-path.ackedSendTime), 0)
 }
 
 // selectProbes replaces the probes whose sockets have closed, and adds those of further routes.
@@ -75,7 +103,8 @@ func (m *sharedDelayMeter) probeRoutes(routes map[string]*route, now time.Durati
 	}
 	delay := never
 	for _, probe := range m.probes {
-		delay = min(delay, probe.sendPong(now))
+		probe.delay = probe.sendPong(now)
+		delay = min(delay, probe.delay)
 	}
 	if m.omitsUsedRoute(routes) {
 		return 0

@@ -17,13 +17,18 @@ import (
 )
 
 // delayedRoutes describes a generator whose round trips to delayedCount of the gateways take 3 s.
-type delayedRoutes struct{ gatewayCount, delayedCount, loopCount, roomCount int }
+type delayedRoutes struct {
+	gatewayCount, delayedCount, loopCount, roomCount int
+	cpuShortage                                      float64 // of the generator
+}
 
 // checkMovesBehindDelayedRoutes kills a host during that delay.
 func checkMovesBehindDelayedRoutes(t *testing.T, routes delayedRoutes) *history.Report {
 	c := startCountedCluster(t, shape{storeCount: 3, shardCount: 2, hostCount: 2, gatewayCount: routes.gatewayCount})
 	c.world.Network.Tap = nil
-	generator := must(loadgen.Start(slices.Repeat([]env.Loop{c.world.NewProcess("clients")}, routes.loopCount), loadgen.Config{
+	process := c.world.NewProcess("clients")
+	process.CPUShortage = routes.cpuShortage
+	generator := must(loadgen.Start(slices.Repeat([]env.Loop{process}, routes.loopCount), loadgen.Config{
 		Workload: must(workload.Parse(fmt.Appendf(nil, "{duration: 14s, classes: [{rooms: %d, sockets: 1, edit_rate: 20}]}", routes.roomCount))),
 		Gateways: c.listGatewayURLs(),
 	}))
@@ -62,4 +67,18 @@ func TestCheckerExcusesNoDelayThatSparesARouteOfAnotherLoop(t *testing.T) {
 	report := checkMovesBehindDelayedRoutes(t, delayedRoutes{gatewayCount: 4, delayedCount: 3, loopCount: 10, roomCount: 40})
 	assert.Error(t, report.Err())
 	assert.Zero(t, report.ExcusedSocketCount)
+}
+
+func TestCheckerExcusesSeveralDelayedRoutesOnlyOnAStarvedGenerator(t *testing.T) {
+	t.Parallel()
+	for routes, isExcused := range map[delayedRoutes]bool{
+		{delayedCount: 3, cpuShortage: 1}:   true,
+		{delayedCount: 3, cpuShortage: 0.4}: false,
+		{delayedCount: 2, cpuShortage: 1}:   false,
+	} {
+		routes.gatewayCount, routes.loopCount, routes.roomCount = 5, 1, 100
+		report := checkMovesBehindDelayedRoutes(t, routes)
+		assert.Equal(t, isExcused, report.Err() == nil, "%+v: %v", routes, report.Err())
+		assert.Equal(t, isExcused, report.ExcusedSocketCount > 0, "%+v", routes)
+	}
 }
