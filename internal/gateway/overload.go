@@ -62,6 +62,7 @@ func (w *worker) updateOverload(now env.Instant) {
 	w.probeLinks(now)
 	w.probeClients(now)
 	w.transferCostliestSessions()
+	w.transferIdleSessions()
 }
 
 // measureCPUShortage counts steal time only as far as the links are sparse. On dense links, a queue forms larger batches, which drain it.
@@ -117,7 +118,7 @@ func (w *worker) areAllHostsSilent(now env.Instant) bool {
 	return silentCount >= minSilentCount
 }
 
-// transferCostliestSessions ranks only the busy streams, which include all with recent output. Moving an idle session would save nothing.
+// transferCostliestSessions ranks only the busy streams, which include all with recent output.
 func (w *worker) transferCostliestSessions() {
 	if w.overload.CountAllowedTransfers(0) == 0 {
 		return
@@ -131,6 +132,23 @@ func (w *worker) transferCostliestSessions() {
 			return
 		}
 		w.overload.RecordTransfers(st.requestTransfers(maxCount), backlogBytes)
+	}
+}
+
+// transferIdleSessions moves the sessions that transferCostliestSessions does not reach.
+// They save only their pings, but they close with all other sockets if the machine's queue grows.
+func (w *worker) transferIdleSessions() {
+	const maxVisitCount = 256
+	count, sockets := w.overload.CountAllowedIdleTransfers(), w.sockets.sockets
+	if count == 0 || len(sockets) == 0 || !w.hasTransferTarget() {
+		return
+	}
+	start := w.loop.Rand().IntN(len(sockets))
+	for offset := 0; offset < min(maxVisitCount, len(sockets)) && count > 0; offset++ {
+		if s := sockets[(start+offset)%len(sockets)]; !s.stream.isBusy && s.canTransfer() && !s.isTransferRequested() {
+			s.requestTransfer(func() {})
+			count--
+		}
 	}
 }
 

@@ -5,6 +5,8 @@ const (
 	transferShare = 0.8
 	// maxTransferCount bounds the transfers that begin in one update, because each costs its room a commit.
 	maxTransferCount = 20
+	// maxIdleTransferCount of those may be of idle rooms. Such a transfer adds packets, and saves almost none.
+	maxIdleTransferCount = 5
 )
 
 // transferBudget paces transfers. The old gateway must deliver all that a socket lacks before it leaves, so
@@ -38,6 +40,15 @@ func (p *Policy) CountAllowedTransfers(backlogBytes int) int {
 	default:
 		return min(b.socketCount, 1+b.byteCount/max(backlogBytes, 1))
 	}
+}
+
+// CountAllowedIdleTransfers returns how many sockets of idle rooms may be asked after all others. That needs
+// a measured queue, because most machines whose level only a CPU shortage has raised never get one.
+func (p *Policy) CountAllowedIdleTransfers() int {
+	if !p.HasQueue() {
+		return 0
+	}
+	return min(p.CountAllowedTransfers(0), maxIdleTransferCount)
 }
 
 // RecordTransfers takes the number of sockets that were asked, and the argument of [Policy.CountAllowedTransfers].
