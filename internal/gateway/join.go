@@ -105,6 +105,8 @@ func (st *stream) popJoin() *httpConn {
 func (c *httpConn) openSocket(st *stream) {
 	if c.worker.isDraining {
 		c.refuseRequest(refuseDraining)
+	} else if c.state != httpClosed && c.isTransferLate() {
+		c.refuseRequest(refuseLateTransfer)
 	}
 	if c.state == httpClosed {
 		return
