@@ -69,3 +69,82 @@ The gain under loss is only simulated, because the test machine's kernel has no 
 - **Confirmations through one source.** Keepalives are 1,350 of the remaining 7,170 writes. But only a room's own link shows that no `Detach` is stuck, and a deploy has one on most links every few seconds.
 - **Fewer packets on a healthy machine.** Each candidate delays cursors or edits.
 - **The generator's TCP keepalives,** which Go's dialer sends after 15 s, are part of the workload. With pings, idle sockets cause about a fifth of the remaining packets.
+
+## The full fleet with these changes
+
+The run of cd6b152e. **[M]** is measured, **[I]** is inferred, and times are seconds of the run. It failed: one of 90 gateway machines closed 11,600 sockets, and the others 5.
+
+### Machine 104
+
+[M] Its two gateways behaved alike. Round trips are medians of the independent probe, which also ran from the generators. Those probes timed out after about 325.
+
+| Second | Round trip to hosts; from generators (s) | The gateways |
+|---|---|---|
+| 83 to 93 | Healthy | 24,800 sockets and 22,800 packets sent per second |
+| 222 to 225 | 0.1; 0.1 | `transfer_sessions` 1.3 to 1.6 s after the first step. They are degraded by 225.4, and transfers begin. |
+| 225 to 270 | 0.05 to 0.19; 0.06 to 0.14 | No close until 264, and then 197, beside three links to one host machine that were reset |
+| 270 to 288 | Down to 0.003 | The shortage ends, and the level falls to `normal`. They stay degraded. |
+| 289 to 292 | 0.07; 0.07 | A full shortage within 0.4 s, and `transfer_sessions` at once |
+| 292 to 312 | 0.2 to 0.65, at most 3.3; **2.3 to 7.0, at most 10.6** | 4,400 `owner` closes, mostly from 295 to 299, and 181 for `output_lag` |
+| 312 to 326 | 0.14 to 0.5; 3.8, then 0.2 | 9,100 sockets and 7,800 packets per second, with 1.8 cores stolen. 8,100 sockets have transferred in all. |
+| 326 to 339 | No data | 2.8 cores stolen, and 6,700 packets per second. 6,700 `owner` closes. |
+
+- **The transfers began in time, 70 s before the mass closes, but could move only a third of the sockets.** [M] Half are plain. [I] About 3,000 more were sessions in idle rooms, which no rule asked to move.
+  From 292 on, the queue itself paused the transfers: [M] 106 completed from 318 to 336.
+- [I] **The machine then carried about 7,000 packets per second, a third of its healthy count.** That is below what its plain sockets and its links need at the highest level.
+- [I] **Each pair of machines has its own queue.** The routes from generators were ten times slower than those to hosts. The gateway measures its fastest client, and reported 1.2 s at 318.
+
+### The 226,737 transfers
+
+[M] In the deploy, 36 machines transferred 142,000 sockets. Apart from 104, none of them had a median round trip from the generators above 70 ms in any 4 s.
+[I] So steal time alone caused most of them, and few were needed, although no run shows those machines without them. Machine 104 gave no different warning for its first two seconds.
+
+[M] They added 12% to the 1.17 million sessions that ended and rejoined by themselves. The 47 machines that transferred nothing went from 25,000 to 26,700 sockets, which includes the joins that degraded gateways refused,
+and from 1.9 to 2.1 cores. The deliveries' p50 stayed at 54 to 60 ms. Their one measured harm is the closes below. The threshold is unchanged.
+
+### P5
+
+[M] The generators kept the records of 438 of the 626 rooms. Most of the others are on generators 223 and 216.
+
+| Reports | Evidence [M] | Cause [I] | Now |
+|---|---|---|---|
+| 345 | The gateway is on machine 104. 157 are Close frames, and 172 updates or replies that were over 10 s late. | Its routes' queues of up to 10 s. It is the product's exception for an overloaded gateway. | **Still violations** |
+| 72 | Nine generators, on which steal time was 25 to 64% of the non-idle time, as an average of up to 225 s. The probes of 223 and 216 took 3 to 10 s to several healthy gateways. | A queue on some of the generator's routes | Excused, if it had a shortage at that moment |
+| 9 | Generators 208, 216, 223 and 250 in the zone cut. Seven had retransmission timeouts of 1.2 to 5.6 s. | The same queues delayed TCP's first timeout, and so the record of the outage | The same |
+| 12 | After the heal. An edit was sent in the outage, its path was down until 1.4 to 4.5 s after the epoch message, and the next frame took 2.4 to 4.5 s more. | The checker applied 2 s to an edit that reached its gateway after the handoff, and so had 10 s | The generator records that input delay |
+
+**The timeouts of 15 to 20 s were not TCP's backoff.** [M] In 410 of the first 417 reports, no timeout had expired at the last sample, and acknowledgments kept arriving. [I] They followed from round trips of about 10 s.
+
+**No report shows the wait after a stall.** All late closes of machine 104 fit its routes' queues, and its gateways closed sockets in almost every second of both episodes.
+They do not log that wait, however, so a contribution is not excluded. No other gateway machine has a late close outside the zone cut.
+
+### The closes that only clients saw
+
+[M] The first close with 1006 on generator 223, and in the busy rooms of 208 and 250, was `the transfer failed after its rebind`. The generator keeps only one reason per code.
+Those of 208 and 250 came from 341 to 370, while they had routes with round trips of seconds, and machines 131, 139 and 147 transferred hundreds of sockets per second.
+
+[I] The client itself gave up. Its attempt reached a gateway over a slow route, the room rebound the socket, and the old connection's last message came over a fast route.
+The welcome then missed the 2 s of `SwitchTimeout`. A transfer that was meant as a precaution closed a healthy socket. The other closes of those phases are machine 104's late Close frames.
+
+### Changes
+
+| Change | Simulated case | Closes before | After |
+|---|---|---|---|
+| The new gateway refuses an attempt if twice the handshake's round trip, plus its wait for a permit, exceeds 2 s | About 20 sessions leave a gateway, and the output of one of two others takes 2.4 s | 13 | 0 |
+| Idle sessions transfer too, at 50 per second, while the gateway has a measured queue | 2,500 sockets; 70% of the writes and 100 ms for 40 s, then 33% for 15 s; seeds 1, 2 and 3 | 1,516; 1,487; 1,543 | 0; 828; 0 |
+| | The same with 30%, and with 27%; seed 1 | 1,533; 1,546 | 1,062; 1,065 |
+
+On Linux, a handshake that a TUN device delayed by 2.4 s had that `min_rtt` at the accept. Behind a proxy, the gateway sees only the proxy's round trip.
+A client whose own round trip exceeds 1 s can no longer transfer, so a drain closes it with 1012, and it resumes.
+
+Idle transfers without the condition and the pace raised the edits' p99 from 0.44 to 0.79 s on a machine that kept 40% of its writes. They would also have added to the transfers of the 35 machines above.
+
+**A machine like 104 would still close its plain sockets, and fail the run.** The generators' two changes have run only in tests.
+
+### What to build next
+
+1. **Move plain sockets too.** They cannot transfer, so only a proxy in front of the gateways that speaks `roomd.v1` could keep them. Without one, a machine needs three times its packets in reserve.
+2. **Confirm a link through any host,** as [proposed before](fleet-starved-gateways.md#what-to-build-next). Machine 104's median link stayed below 0.7 s while its slowest links closed 4,400 sockets.
+3. **Measure the median client, not the fastest.** The byte limit and the pause of transfers missed a queue of 7 s on most routes. Slow clients must not look like that queue.
+4. **Decide whether a gateway should close idle sockets while its Close frames take over 2 s.** [M] From 346 to 356, machine 104 still sent 7,400 packets per second with under 2,000 sockets. Not closing changes a documented limit.
+5. **Count closes by reason in the generator, and log the wait after a stall.** Two inferences above would then be measurements.
