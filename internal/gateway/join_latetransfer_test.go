@@ -21,7 +21,7 @@ func TestTransferThatWaitedTooLongForItsTurnNeverReachesTheRoom(t *testing.T) {
 		a := c.host.getLastAttachment()
 		for range maxPendingOpens {
 			var accepts []protocol.Output
-			for index := int(a.committedCount); index < len(a.events); index++ {
+			for index := a.committedCount; index < len(a.events); index++ {
 				if !a.events[index].Request.IsTransfer() {
 					accepts = append(accepts, protocol.Output{Kind: protocol.OutputAccept, Socket: a.getSocket(index)})
 				}
