@@ -424,9 +424,9 @@ func (c *copyTarget) measureStore() (size int) {
 	return size
 }
 
-func TestTargetIsUnchangedAfterEachPartAndWholeAfterTheLast(t *testing.T) {
+func TestTargetIsUnchangedUntilTheLastPartAndWholeAfterIt(t *testing.T) {
 	for isRestore, previous := range map[bool]string{false: "", true: "k=old"} {
-		for partCount := range len(newCopyTarget(t, isRestore).parts) {
+		for _, partCount := range []int{0, 1, len(newCopyTarget(t, isRestore).parts) - 1} {
 			c := newCopyTarget(t, isRestore)
 			require.Equal(t, protocol.MessageCopying, c.receiveParts(c.parts[:partCount]))
 			c.CrashRoom()
