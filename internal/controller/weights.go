@@ -4,15 +4,14 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/mabrook-studio/roomd/internal/controller/membership"
 	"github.com/mabrook-studio/roomd/internal/controller/membership/hostring"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
 const (
-	// baseWeight is the weight of every host that a deploy does not prefer, so that
-	// a delta has to list only the preferred ones.
-	baseWeight = 100
+	baseWeight = membership.BaseWeight
 	// maxFillRatio limits a preferred host's rooms, relative to the mean after the drains.
 	maxFillRatio = 1.15
 	// maxPreferredLoad is the CPU or memory use above which a host is not preferred.
@@ -55,7 +54,11 @@ func (d *draft) updateWeights() {
 		}
 	}
 	for _, p := range active {
-		if weight := cmp.Or(weights[p], baseWeight); weight != d.getListing(p).Weight {
+		weight := cmp.Or(weights[p], baseWeight)
+		if weight == baseWeight && d.cluster.health.GetCondition(p.ID).HasRelapsed {
+			weight = membership.RelapsedWeight // It has probably too little capacity, which only load would show.
+		}
+		if weight != d.getListing(p).Weight {
 			d.editListing(p).Weight = weight
 		}
 	}

@@ -194,7 +194,7 @@ func (c *cluster) openSocketsBesideTestRoom(host *scriptedHost, roomCount int) (
 	for index := 0; len(clients) < roomCount; index++ {
 		room := protocol.RoomID(fmt.Sprint("board/", index))
 		isInShard := room.Shard(testShardCount) == protocol.RoomID(testRoom).Shard(testShardCount)
-		if isInShard && c.gateway.selectWorker(room) == w && w.view.PlaceRoomEvenly(room).ID == host.ID {
+		if isInShard && c.gateway.selectWorker(room) == w && w.view.PlaceRoomEvenly(room, 0, 0).ID == host.ID {
 			clients = append(clients, c.dialSocket(string(room), ""))
 		}
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -127,7 +128,7 @@ func (st *stream) selectHost(now env.Instant) *hostLink {
 		}
 	}
 	for {
-		member := w.view.PlaceRoomEvenly(st.room, excluded...)
+		member := w.view.PlaceRoomEvenly(st.room, 0, cmp.Or(st.owner, st.previousOwner), excluded...)
 		if member == nil {
 			// A draining host takes no new room, but it may own this one.
 			member = w.findHostOfType(st.room.Type(), excluded)

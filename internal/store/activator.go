@@ -183,6 +183,9 @@ func (a *activator) chooseHost(room protocol.RoomID, header *protocol.RoomHeader
 	switch {
 	case header.Owner == 0 && isDueAt(now), header.Owner != 0 && view.IsRemoved(header.Owner, header.OwnerView):
 		host := view.PlaceRoom(room, header.Metadata.Schema)
+		if header.Owner != 0 { // The room's gateways choose the same host.
+			host = view.PlaceRoomEvenly(room, header.Metadata.Schema, header.Owner)
+		}
 		if host == nil {
 			a.store.agent.ReportUnrunnableRoom(room, header.Metadata.Schema)
 		}

@@ -303,6 +303,8 @@ type Condition struct {
 	// IsReturning says that work should be moved back to the node, up to WorkShare of the mean.
 	IsReturning bool
 	WorkShare   float64
+	// HasRelapsed says that the node has left service twice, the last time for a fault of its own. It lasts for maxHoldTime.
+	HasRelapsed bool
 }
 
 // GetCondition returns the condition of the node with id.
@@ -315,6 +317,7 @@ func (t *Tracker) GetCondition(id protocol.NodeID) Condition {
 	if h.holdTime > 0 {
 		condition.IsReturning = h.age > 0 && h.age < RampDuration*3/2
 		condition.WorkShare = min(float64(h.age)/float64(RampDuration), 1)
+		condition.HasRelapsed = h.holdTime > minHoldTime && !h.sharesZoneOutage
 	}
 	return condition
 }

@@ -10,6 +10,29 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
+const (
+	// BaseWeight is the weight of every host that a deploy does not prefer, so that
+	// a delta has to list only the preferred ones.
+	BaseWeight = 100
+	// RelapsedWeight replaces BaseWeight for a host whose faults recur.
+	RelapsedWeight = BaseWeight / 2
+)
+
+// ranking is the order in which a room prefers hosts.
+type ranking struct {
+	// salt selects an order that is independent of the room's usual one, unless it is zero.
+	salt uint64
+	// isEven limits the weights to the range from RelapsedWeight to BaseWeight.
+	isEven bool
+}
+
+func (r ranking) getWeight(class *weightClass) uint32 {
+	if r.isEven {
+		return min(max(class.weight, RelapsedWeight), BaseWeight)
+	}
+	return class.weight
+}
+
 // hostPool holds the active hosts of one room type. It has at least one.
 type hostPool struct {
 	// If the pool has windows, ring is in the order of [hostring.SortHosts]. Otherwise windowSize
@@ -40,7 +63,7 @@ type candidate struct {
 // no host of that qualifies. A room in the cohort of a running rollout gets a regular host
 // only if no canary host qualifies, and any other room gets a canary host only if [View.NeedsCanary].
 func (v *View) PlaceRoom(room protocol.RoomID, minSchema uint32, excluded ...protocol.Incarnation) *protocol.Member {
-	return v.placeRoom(room, minSchema, excludeHosts(excluded), true)
+	return v.placeRoom(room, minSchema, excludeHosts(excluded), ranking{})
 }
 
 // PlaceRoomAmong is like PlaceRoom, but chooses among the hosts for which isEligible is true.
@@ -50,7 +73,7 @@ func (v *View) PlaceRoomAmong(room protocol.RoomID, minSchema uint32, isEligible
 	if pool == nil {
 		return nil
 	}
-	return pool.chooseInWindow(room, pool.windowSize, minSchema, isEligible, true)
+	return pool.chooseInWindow(room, pool.windowSize, minSchema, isEligible, ranking{})
 }
 
 // findPool returns the hosts among which room belongs, or nil.
@@ -78,39 +101,45 @@ func excludeHosts(excluded []protocol.Incarnation) (isEligible func(protocol.Inc
 	return func(host protocol.Incarnation) bool { return !slices.Contains(excluded, host) }
 }
 
-// PlaceRoomEvenly is like PlaceRoom, but ignores the weights. It suits a room that probably has
-// an owner, because the few hosts that a deploy prefers cannot redirect the joins of a whole fleet.
-func (v *View) PlaceRoomEvenly(room protocol.RoomID, excluded ...protocol.Incarnation) *protocol.Member {
-	return v.placeRoom(room, 0, excludeHosts(excluded), false)
+// PlaceRoomEvenly is like PlaceRoom, but ignores a deploy's preference. The few hosts
+// that it prefers can neither redirect the joins of a whole fleet, nor bear a takeover.
+//
+// lastOwner is zero if it is unknown. Each other value selects an independent order of the hosts, so the rooms of a
+// failed host spread evenly however they came there. Suppose that a deploy has moved all rooms of host A to host B, which
+// then fails. In their usual order, all of them would return to A.
+func (v *View) PlaceRoomEvenly(
+	room protocol.RoomID, minSchema uint32, lastOwner protocol.Incarnation, excluded ...protocol.Incarnation,
+) *protocol.Member {
+	return v.placeRoom(room, minSchema, excludeHosts(excluded), ranking{salt: mixBits(uint64(lastOwner)), isEven: true})
 }
 
-func (v *View) placeRoom(room protocol.RoomID, minSchema uint32, isEligible func(protocol.Incarnation) bool, isWeighted bool) *protocol.Member {
+func (v *View) placeRoom(room protocol.RoomID, minSchema uint32, isEligible func(protocol.Incarnation) bool, order ranking) *protocol.Member {
 	if v.HasCanaryFor(room) {
-		if host := v.canariesByRoomType[room.Type()].chooseHost(room, minSchema, isEligible, isWeighted); host != nil {
+		if host := v.canariesByRoomType[room.Type()].chooseHost(room, minSchema, isEligible, order); host != nil {
 			return host
 		}
 	}
 	if v.NeedsCanary(room, minSchema) {
-		return v.schemas.revertingCanaries[room.Type()].chooseHost(room, minSchema, isEligible, isWeighted)
+		return v.schemas.revertingCanaries[room.Type()].chooseHost(room, minSchema, isEligible, order)
 	}
-	return v.byRoomType[room.Type()].chooseHost(room, minSchema, isEligible, isWeighted)
+	return v.byRoomType[room.Type()].chooseHost(room, minSchema, isEligible, order)
 }
 
 // chooseHost doubles the room's window until a host qualifies, because the nearest hosts are the likeliest to be linked.
 // A nil pool has no hosts.
-func (p *hostPool) chooseHost(room protocol.RoomID, minSchema uint32, isEligible func(protocol.Incarnation) bool, isWeighted bool) *protocol.Member {
+func (p *hostPool) chooseHost(room protocol.RoomID, minSchema uint32, isEligible func(protocol.Incarnation) bool, order ranking) *protocol.Member {
 	if p == nil {
 		return nil
 	}
 	for windowSize := p.windowSize; ; windowSize *= 2 {
-		if host := p.chooseInWindow(room, windowSize, minSchema, isEligible, isWeighted); host != nil || windowSize >= len(p.ring) {
+		if host := p.chooseInWindow(room, windowSize, minSchema, isEligible, order); host != nil || windowSize >= len(p.ring) {
 			return host
 		}
 	}
 }
 
 func (p *hostPool) chooseInWindow(
-	room protocol.RoomID, windowSize int, minSchema uint32, isEligible func(protocol.Incarnation) bool, isWeighted bool,
+	room protocol.RoomID, windowSize int, minSchema uint32, isEligible func(protocol.Incarnation) bool, order ranking,
 ) *protocol.Member {
 	roomHash := room.Hash()
 	window := hostring.GetWindow(roomHash, windowSize, len(p.ring))
@@ -123,7 +152,7 @@ func (p *hostPool) chooseInWindow(
 			if !window.Contains(host.ringIndex) {
 				continue
 			}
-			hash := mixBits(roomHash ^ host.seed)
+			hash := mixBits(roomHash ^ order.salt ^ host.seed)
 			if hash >= highestHash && host.schema >= minSchema && isEligible(host.member.Incarnation) {
 				winner, highestHash = host.member, hash
 			}
@@ -131,10 +160,7 @@ func (p *hostPool) chooseInWindow(
 		if winner == nil {
 			continue
 		}
-		score := (float64(highestHash>>12) + 0.5) / (1 << 52)
-		if isWeighted {
-			score = float64(class.weight) / -math.Log(score)
-		}
+		score := float64(order.getWeight(&class)) / -math.Log((float64(highestHash>>12)+0.5)/(1<<52))
 		if score > bestScore {
 			best, bestScore = winner, score
 		}
@@ -185,7 +211,7 @@ func newHostPool(typeName string, hosts []*protocol.Member, hasWindows bool) *ho
 	return p
 }
 
-// mixBits is the finalizer of SplitMix64.
+// mixBits is the finalizer of SplitMix64. It maps zero to zero.
 func mixBits(x uint64) uint64 {
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 	x = (x ^ x>>27) * 0x94d049bb133111eb

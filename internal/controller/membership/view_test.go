@@ -111,7 +111,7 @@ func TestCanaryHostsGetOnlyTheCohortOfTheirRunningRollout(t *testing.T) {
 		require.Equal(t, unstarted.PlaceRoom(room, 0), aborted.PlaceRoom(room, 0))
 		require.Equal(t, unstarted.PlaceRoom(room, 0), running.PlaceRoom(room, 0, 1, 2), "without its canary hosts, the cohort gets regular hosts")
 		if cohort.Contains(room) {
-			require.Equal(t, "new", running.PlaceRoomEvenly(room).Build)
+			require.Equal(t, "new", running.PlaceRoomEvenly(room, 0, 0).Build)
 			require.Equal(t, "new", running.PlaceRoom(room, 0, 1).Build)
 			require.Nil(t, running.PlaceRoomAmong(room, 0, func(host protocol.Incarnation) bool { return host > 2 }))
 		} else {

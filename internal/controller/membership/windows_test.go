@@ -101,7 +101,7 @@ func TestWindowsSpreadRoomsEvenly(t *testing.T) {
 		owner := before.PlaceRoom(room, 0).ID
 		roomCounts[owner]++
 		if owner == hosts[0].ID {
-			takeoverCounts[after.PlaceRoomEvenly(room).ID]++
+			takeoverCounts[after.PlaceRoomEvenly(room, 0, 0).ID]++
 		}
 	}
 	require.Len(t, roomCounts, hostCount)
