@@ -2,6 +2,7 @@ package host
 
 import (
 	"iter"
+	"maps"
 	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/app"
@@ -72,17 +73,45 @@ func (s *stream) acceptPresence(values []protocol.PresenceValue, outputAck uint6
 		return
 	}
 	r := s.room
+	isCleared := make(map[protocol.SocketKey]bool)
+	for _, value := range values {
+		if s.sentClears[value.GetSocket()] > outputAck {
+			isCleared[value.GetSocket()] = true
+		}
+	}
 	if max(outputAck, s.cursor.GetScannedSeq()) < s.spilledSeq {
-		s.ensureSpillReader().offeredPresence.MergeValues(nil, values, nil)
+		s.ensureSpillReader().offeredPresence.MergeValues(nil, values, isCleared)
 		return
 	}
-	isCleared := make(map[protocol.SocketKey]bool)
 	for output := range r.iterateClears(outputAck) {
 		isCleared[output.Socket] = true
 	}
 	merged := r.presence.MergeValues(r.host.mergedPresence, values, isCleared)
 	r.broadcastPresence(merged)
 	r.host.mergedPresence = wire.RecycleList(merged)
+}
+
+// recordSentClear takes an output that is not in the outbox. Suppose that a partition delays a socket's close on its way
+// to the gateway, and that the outbox overflows meanwhile. The gateway's late values of that socket must still be refused.
+func (s *stream) recordSentClear(output *protocol.Output) {
+	if output.Kind != protocol.OutputClearPresence || output.Seq <= s.cursor.GetAcknowledgedSeq() || !s.cursor.HasPassed(output.Seq) {
+		return
+	}
+	if s.sentClears == nil {
+		s.sentClears = make(map[protocol.SocketKey]uint64)
+	}
+	s.sentClears[output.Socket] = max(s.sentClears[output.Socket], output.Seq)
+}
+
+// pruneSentClears follows an acknowledgment.
+func (s *stream) pruneSentClears() {
+	if s.sentClears == nil {
+		return
+	}
+	maps.DeleteFunc(s.sentClears, func(_ protocol.SocketKey, seq uint64) bool { return seq <= s.cursor.GetAcknowledgedSeq() })
+	if len(s.sentClears) == 0 {
+		s.sentClears = nil
+	}
 }
 
 // iterateClears yields each OutputClearPresence of the commits, submitted or not, that have an output above outputAck.

@@ -76,6 +76,11 @@ func (r *room) spillSegment(trimmed outbox.TrimmedSegment) {
 		if !s.needsOutput() {
 			continue
 		}
+		if s.cursor.GetAcknowledgedSeq() < segment.lastSeq {
+			for index := range outputs {
+				s.recordSentClear(&outputs[index])
+			}
+		}
 		need := s.cursor.FindNeed(outputs, s.getState().Gateway)
 		if need.ClearSeq > 0 {
 			s.progress.RecordTrim(need.ClearSeq)

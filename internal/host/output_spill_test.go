@@ -1,6 +1,7 @@
 package host
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -81,6 +82,20 @@ func TestLateStreamGetsSpilledOutputsInOrder(t *testing.T) {
 	require.Empty(t, f.writer.listCursors(), "the attach restored the presence of a closed socket")
 	require.Zero(t, f.target.spillBytes)
 	require.Less(t, f.countStoredBytes(), maxStaleOutboxBytes)
+}
+
+// The host has sent the close, but the gateway has not read it, and the outbox no longer has it.
+func TestSpilledCloseRejectsThePresenceThatItsGatewayStillOffers(t *testing.T) {
+	f := newLateFixture(t)
+	value := slices.Collect(maps.Values(f.writer.presence))[0]
+	value.Version++
+	f.late.send("close")
+	f.overflowOutbox()
+	require.Positive(t, f.owner.spillBytes)
+
+	f.late.link.Send(&protocol.Events{Stream: f.late.attach.Stream, OutputAck: f.late.attach.OutputAck, Presence: []protocol.PresenceValue{value}})
+	f.RunFor(time.Second)
+	require.Empty(t, f.writer.listCursors())
 }
 
 func TestLateStreamGetsMoreThanTheOutboxLimitFromTwoOwners(t *testing.T) {

@@ -52,6 +52,7 @@ func (s *stream) sendSpilledOutputs() (isComplete bool) {
 			for output := range reader.page.IterateOutputs(startSeq, s.cursor.GetScannedSeq()) {
 				if output.Kind == protocol.OutputClearPresence {
 					reader.clearedSockets = append(reader.clearedSockets, output.Socket)
+					s.recordSentClear(output)
 				}
 			}
 		}

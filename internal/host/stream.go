@@ -42,6 +42,8 @@ type stream struct {
 	// spilledSeq is the last output for the stream that was spilled. spillReader is nil unless the attachment has been behind that.
 	spilledSeq  uint64
 	spillReader *spillReader
+	// sentClears has, by socket, the Seq of each OutputClearPresence that is sent, unacknowledged and no longer in the outbox.
+	sentClears map[protocol.SocketKey]uint64
 
 	attempt           uint32
 	isBulkFlushQueued bool // it is in host.bulkFlushes
@@ -212,6 +214,7 @@ func (s *stream) receiveEvents(message *protocol.Events) {
 	s.hasOneSocket = message.HasOneSocket
 	s.recordReaderLag(message)
 	if s.cursor.RecordAck(message.OutputAck) {
+		s.pruneSentClears()
 		r.trimOutbox()
 		s.endReplyWaitIfAcknowledged()
 	}
