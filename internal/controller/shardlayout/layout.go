@@ -265,10 +265,11 @@ func (l *Layout) moveBestReplica(id protocol.ShardID, sources []*Store) bool {
 }
 
 // ReplaceDegradedLeader prefers another replica to a degraded one, and reports whether it found one.
+// If all available replicas are degraded, it spreads their leaderships.
 func (l *Layout) ReplaceDegradedLeader(id protocol.ShardID) bool {
 	shard := &l.shards[id]
 	best := shard.findBestLeader()
-	if !shard.leader.IsDegraded || !best.isAvailable() || best.IsDegraded {
+	if !shard.leader.IsDegraded || !best.isAvailable() || best.IsDegraded && best.leaderCount+1 >= shard.leader.leaderCount {
 		return false
 	}
 	shard.setLeader(best)

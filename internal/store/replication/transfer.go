@@ -36,13 +36,35 @@ func (g *group) chooseTransferTarget() (target *follower) {
 	}
 	for offset := range followers {
 		f := followers[(offset+int(g.shard))%len(followers)] // spreads a node's shards over its peers
-		// A peer with an older view might transfer the leadership back.
-		isPreferred := f.peer.id == g.getPlacement().PreferredLeader && f.peer.viewVersion >= g.env.view.Version && !g.env.isOutOfService(f.peer.id)
+		isPreferred := g.isPreferredLeader(f) && !g.env.isOutOfService(f.peer.id)
 		if (isPreferred || mustTransfer && target == nil) && g.canTransferTo(f) && f.isWithinLag(g.env.now, resendInterval) {
 			target = f
 		}
 	}
-	return cmp.Or(target, g.chooseReliefTarget())
+	return cmp.Or(target, g.chooseReliefTarget(), g.chooseSharingTarget())
+}
+
+// chooseSharingTarget returns the preferred leader if that is degraded and this store is faulty. The controller
+// prefers a degraded store only if the shard has no other.
+//
+// Suppose that a burst of writes fills one store's network. Its shards then overload the second store of its
+// replica set, and those of both the third. That one must share them, because no single store can carry them all.
+func (g *group) chooseSharingTarget() *follower {
+	if !g.env.isFaulty(g.env.id) {
+		return nil
+	}
+	for _, f := range g.leader.followers {
+		isDegraded := slices.Contains(g.env.degradedStores, f.peer.id)
+		if isDegraded && g.isPreferredLeader(f) && g.canTransferTo(f) && f.isWithinLag(g.env.now, peerTimeout) {
+			return f
+		}
+	}
+	return nil
+}
+
+// isPreferredLeader is false for a follower with an older view, which might transfer the leadership back.
+func (g *group) isPreferredLeader(f *follower) bool {
+	return f.peer.id == g.getPlacement().PreferredLeader && f.peer.viewVersion >= g.env.view.Version
 }
 
 // chooseReliefTarget returns a follower that is in service, if this store is not.
