@@ -16,6 +16,7 @@ const spreadWorkload = `{duration: 10m, classes: [{rooms: 6000, sockets: 2, edit
 
 func startSpreadCluster(t *testing.T) *countedCluster {
 	t.Parallel()
+	skipLargeScenario(t)
 	c := startSeededCluster(t, shape{storeCount: 3, shardCount: 6, hostCount: 12, gatewayCount: 2}, *FirstSeed)
 	c.world.Network.Tap = nil
 	return c
@@ -83,7 +84,9 @@ func TestRelapsedHostGetsHalfAShareOfATakeover(t *testing.T) {
 		c.world.RunFor(2 * time.Second)
 		host.process.Resume()
 		c.world.RunFor(2 * time.Second)
-		isActive := func() bool { return loadedCluster{countedCluster: c}.getNodeStatus(host.name).State == admin.NodeActive }
+		isActive := func() bool {
+			return loadedCluster{countedCluster: c}.getNodeStatus(host.name).State == admin.NodeActive
+		}
 		require.False(t, isActive())
 		require.True(t, c.world.RunUntil(2*time.Minute, isActive))
 	}
