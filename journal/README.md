@@ -78,6 +78,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [Recovering from a zone's cut on saturated machines](zone-heal.md)
 - [The zone's cut and heal, and the CPU time, on the full fleet](fleet-recovery.md)
 - [Rejoining at the cluster's capacity](join-capacity.md)
+- [Takeovers and evictions on the full fleet](fleet-takeovers.md)
 - [Rooms that crash or hang hosts](crash-loops.md)
 - [Log pipes, signals and descriptor limits](process-environment.md)
 
