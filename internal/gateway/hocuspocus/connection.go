@@ -138,6 +138,9 @@ func (c *Connection) selectRoute(prefix []byte) *route {
 	address, body := CutField(prefix)
 	r := c.lastRoute
 	switch {
+	case c.isShared() && hasInvalidAddress(prefix): // The room of lastRoute would close an unrelated document.
+		c.hasLostInput = true
+		return nil
 	case len(address) == 0 || len(address) > MaxAddressSize: // The room ignores or refuses it.
 		body = nil
 	case string(address) != r.address:

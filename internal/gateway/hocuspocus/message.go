@@ -63,6 +63,12 @@ func EncodeMessage(address string, messageType Type, fields ...string) []byte {
 	return message
 }
 
+// hasInvalidAddress reports whether the message that starts with prefix declares an address of 0 bytes, or above MaxAddressSize.
+func hasInvalidAddress(prefix []byte) bool {
+	size, start := binary.Uvarint(prefix)
+	return start > 0 && (size == 0 || size > MaxAddressSize)
+}
+
 func isDenial(message []byte) bool {
 	address, body := CutField(message)
 	return len(address) > 0 && hasType(body, TypeDenial)
