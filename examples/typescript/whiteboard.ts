@@ -1,5 +1,5 @@
 // The edits, snapshots and cursors of examples/whiteboard, with the same frames, so that the load generator can measure a script.
-// It has no children, and no other operation.
+// It has no children, no paging and no other operation.
 
 import type { Frame, Handler, RoomObject, RoomTypes, Socket } from "@roomd/server";
 
@@ -29,17 +29,22 @@ class Board implements Handler {
     return `"version":${this.version},"epoch":${room.epoch}`;
   }
 
-  onOpen(room: RoomObject, socket: Socket) {
+  #sendSnapshot(room: RoomObject, socket: Socket, fields: string) {
     const entries = Array.from(room.storage.listText({ prefix: entryPrefix }), ({ key, value }) => `${JSON.stringify(key.slice(1))}:${value}`);
+    socket.send(`{"type":"snapshot",${fields},"object":"",${this.#formatRevision(room)},"entries":{${entries.join()}}}`);
+  }
+
+  onOpen(room: RoomObject, socket: Socket) {
     socket.relayPresence(cursorRelay);
-    socket.send(`{"type":"snapshot","socket":"${socket.id}","object":"",${this.#formatRevision(room)},"entries":{${entries.join()}}}`);
+    this.#sendSnapshot(room, socket, `"socket":"${socket.id}"`);
   }
 
   onFrame(room: RoomObject, socket: Socket, frame: Frame) {
     const { op, id, object, key, value } = JSON.parse(String(frame)) as Command;
     if (op === "cursor") return socket.setPresence(JSON.stringify({ type: "cursor", socket: socket.id, value }));
+    if (op === "get" && typeof id === "number" && !object) return this.#sendSnapshot(room, socket, `"id":${id}`);
     if (typeof id !== "number" || typeof key !== "string" || object || (op !== "delete" && (op !== "put" || value === undefined))) {
-      return socket.send(JSON.stringify({ type: "error", id, message: "expected a put or a delete of a key of the root" }));
+      return socket.send(JSON.stringify({ type: "error", id, message: "expected a get, a put or a delete on the root" }));
     }
     const text = op === "put" ? JSON.stringify(value) : undefined;
     if (text === undefined) room.storage.delete(entryPrefix + key);
