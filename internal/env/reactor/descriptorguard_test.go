@@ -26,8 +26,15 @@ func TestConnectionDoesNotKeepTheDescriptorOfALostSpare(t *testing.T) {
 		defer conn.Close()
 	}
 	guard := descriptorGuard{reserve: env.DescriptorReserve{GetSize: func(int) int { return 0 }, OnRefusal: func(int, int) {}}}
+	// The spare gets descriptor 0. Below a higher one, the late close of an earlier test's connection would free another.
+	standardInput, err := unix.Dup(0)
+	require.NoError(t, err)
+	defer unix.Close(standardInput)
+	require.NoError(t, unix.Close(0))
+	defer func() { require.NoError(t, unix.Dup2(standardInput, 0)) }()
 	guard.openSpare()
 	defer guard.closeSpare()
+	require.Zero(t, guard.spare.Fd())
 	var original unix.Rlimit
 	require.NoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &original))
 	require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: uint64(guard.spare.Fd()) + 1, Max: original.Max}))

@@ -92,13 +92,15 @@ func TestExportIsOneSnapshotWhileTheRoomChanges(t *testing.T) {
 		if killsLeader {
 			require.NoError(t, cluster.KillNode(leader))
 		}
-		mayHaveTimedOut := time.Since(startTime) > protocol.StallTimeout // A store drops a command that is silent for that long.
+		// An export also begins again if its store no longer leads the shard, or has dropped its silent link.
+		const bulkLinkTimeout = 5 * time.Second
+		mayRestart := cluster.waitForLeader(cluster.inspectRoom("tree/"+name).Shard) != leader || time.Since(startTime) > bulkLinkTimeout
 		require.Zero(t, export.endWithSignal(syscall.SIGCONT))
 
 		// A file keeps the parts of a snapshot that was lost, so only an export that began again has more values than the room.
 		valueCount := int(measureDirectory(t, filepath.Dir(path))) / len(expected.Values["00"])
 		hasRestarted := valueCount > len(expected.Values)
-		if killsLeader || !mayHaveTimedOut {
+		if killsLeader || !mayRestart {
 			require.Equal(t, killsLeader, hasRestarted, "the file has %d values", valueCount)
 		}
 		if hasRestarted {

@@ -62,7 +62,7 @@ func TestKilledOverwriteLeavesEveryRoomWholeAfterAStoreCrash(t *testing.T) {
 	interrupted := cluster.startAdmin("restore", path, "--overwrite", "--max-rate=1KB")
 	cluster.waitUntilRestoring("tree/large")
 	interrupted.endWithSignal(syscall.SIGKILL)
-	require.NoError(t, cluster.KillNode(cluster.getStatus().Shards[cluster.inspectRoom("tree/large").Shard].Leader))
+	require.NoError(t, cluster.KillNode(cluster.waitForLeader(cluster.inspectRoom("tree/large").Shard)))
 
 	cluster.runAdmin("restore", path, "--abort").requireSuccess()
 	cluster.requireLargeTree("large", previous)

@@ -91,7 +91,7 @@ func TestChangesContinueOnANewReplicaAndExpireAfterAForcedRecovery(t *testing.T)
 	cluster.waitUntilHealthy()
 	expected := map[string]bool{"tree/a": false}
 	for round := range 3 {
-		leader := cluster.getStatus().Shards[1].Leader
+		leader := cluster.waitForLeader(1)
 		require.NoError(t, cluster.KillNode(leader))
 		name := fmt.Sprint("round", round)
 		cluster.putTreeValue(name, "value")

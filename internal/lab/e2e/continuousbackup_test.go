@@ -94,7 +94,7 @@ func TestContinuousBackupRestoresTheClientsHistoryAfterMovesAndCrashes(t *testin
 	source.sendTreeRequest(http.MethodDelete, "deleted", "")
 	source.sendTreeRequest(http.MethodPut, "large?key=00", "edited")
 	source.runAdmin("move", "tree/counter0").requireSuccess()
-	leader := source.getStatus().Shards[source.inspectRoom("tree/counter0").Shard].Leader
+	leader := source.waitForLeader(source.inspectRoom("tree/counter0").Shard)
 	require.NoError(t, source.KillNode(leader))
 	waitForBackup(t, directory)
 	times = append(times, time.Now())

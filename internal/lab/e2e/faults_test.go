@@ -49,7 +49,7 @@ func TestKilledStoreClosesNoSocket(t *testing.T) {
 		require.NoError(t, cluster.StartNode(newContext(t), store, ""))
 		cluster.waitUntilHealthy()
 	}
-	require.NoError(t, cluster.KillNode(cluster.getStatus().Shards[cluster.inspectRoom(getLoadRoom(0)).Shard].Leader))
+	require.NoError(t, cluster.KillNode(cluster.waitForLeader(cluster.inspectRoom(getLoadRoom(0)).Shard)))
 	load.stopAndVerify()
 }
 

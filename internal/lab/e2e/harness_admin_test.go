@@ -89,6 +89,12 @@ func (c *testCluster) waitForActiveController() string {
 	return c.waitForStatus(func(status clusterStatus) bool { return status.IsActive }).Controller
 }
 
+// waitForLeader exists because a healthy shard has no leader during a transfer.
+func (c *testCluster) waitForLeader(shard int) string {
+	c.t.Helper()
+	return c.waitForStatus(func(status clusterStatus) bool { return status.Shards[shard].Leader != "" }).Shards[shard].Leader
+}
+
 func (c *testCluster) waitUntilHealthy() {
 	c.t.Helper()
 	c.waitForStatus(func(status clusterStatus) bool {
