@@ -37,3 +37,6 @@ tldraw delays its patches by 17 ms. A crash in that time would lose them while t
 ## Measurements
 
 `BenchmarkWhiteboardEdit`, one run on a shared machine: 31.5 µs per edit in TypeScript and 5.0 µs in Go, both with `roomtest`. A quarter of the script's time is in calls to Go, and a quarter in JSON.
+
+[Performance](../docs/performance.md#rooms-in-typescript) has the comparison with workerd. The search's p99 was not monotonic: in one round 20,000 edits/s had 54 ms, and 12,700 had 63 ms. That tail was not traced.
+At the limit, about 3.2 of the four cores were busy, as with rooms in Go. The first attempt measured nothing, because the script lacked the `get` of the generator's final read.
