@@ -94,3 +94,8 @@ All of that is simulated, or forced on one machine. Does it end the closes on ma
 
 The probe timed out on six generator machines, which may make the floor too low. Two runs on different machines cannot separate a change's effect from that of the machines.
 [Gateway packets](gateway-packets.md) has the analysis of the starved machine and of P5, and [takeovers](fleet-takeovers.md) that of the cut.
+
+## The third run
+
+**Question.** Takeovers now [spread over all hosts](fleet-takeovers.md), idle sessions leave a gateway with a queue, and the whiteboard's sockets outlive a lost connection for 10 s, so clients get replays.
+None of that has run on a fleet. Does the cut close no socket of the other zones, and what do 700,000 replays cost the recovery? A slice has a sixth of the hosts over which a takeover spreads, and no starved gateway.
