@@ -84,13 +84,17 @@ func (s *documentServer) AcceptDocument(address string, conn env.Conn) env.ConnH
 	w := s.selectWorker(address)
 	c := s.record.newHTTPConn(w)
 	c.bindToWorker(w, conn)
-	c.room = protocol.RoomID(s.roomType + "/")
+	c.room, c.isUpgrade = protocol.RoomID(s.roomType+"/"), true
 	c.settings = w.getTypeSettings(c.room)
 	c.negotiateCompression()
 	c.state, c.decoder = httpWaiting, newEarlyDecoder(c.window)
 	w.loop.Defer(func() { // A refusal must follow the installation of the handler.
-		if c.state != httpClosed {
+		switch {
+		case c.state == httpClosed:
+		case hocuspocus.IsValidAddress(address):
 			c.routeToAddress(address)
+		default:
+			c.rejectMissingID()
 		}
 	})
 	return c

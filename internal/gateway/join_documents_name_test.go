@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -8,32 +9,51 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/mabrook-studio/roomd/internal/gateway/hocuspocus"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-func TestMessageWithAnInvalidNameReachesNoOtherDocument(t *testing.T) {
-	for _, size := range []int{0, hocuspocus.MaxAddressSize + 1, 5 * hocuspocus.MaxAddressSize} {
-		c := startDocumentCluster(t, Config{})
-		client := c.openDocuments(2, false)
-		client.sendProviderMessage(strings.Repeat("x", size), hocuspocus.TypeToken, "")
-		client.sendProviderMessage("1", syncUpdate, "edit")
-		c.RunFor(time.Second)
-		expected := []string{encodeProviderMessage("1", syncUpdate, "edit")}
-		assert.Equal(t, expected, c.findAttachment(1).describeEvents()[2:], "name of %d bytes", size)
+var invalidNames = []string{
+	"",
+	strings.Repeat("x", hocuspocus.MaxAddressSize+1),
+	strings.Repeat("x", 5*hocuspocus.MaxAddressSize),
+	"name\x00" + strings.Repeat("x", hocuspocus.MaxAddressSize),
+}
 
-		client.Close(protocol.CloseNormal, "")
-		c.expectClose(client, protocol.CloseTryAgainLater, "may not have committed")
+func TestMessageWithAnInvalidNameReachesNoOtherDocument(t *testing.T) {
+	for _, name := range invalidNames {
+		for _, counts := range [][2]int{{0, 1}, {0, 2}, {1, 1}, {1, 2}, {2, 2}} {
+			earlierCount, documentCount := counts[0], counts[1]
+			t.Run(fmt.Sprintf("%d bytes after %d of %d documents", len(name), earlierCount, documentCount), func(t *testing.T) {
+				c := startDocumentCluster(t, Config{})
+				client := c.openDocuments(earlierCount, false)
+				client.sendProviderMessage(name, hocuspocus.TypeToken, "")
+				c.RunFor(100 * time.Millisecond)
+				for index := earlierCount; index < documentCount; index++ {
+					client.sendProviderMessage(fmt.Sprint(index), hocuspocus.TypeToken, "")
+					client.sendProviderMessage(name, syncUpdate, "foreign edit")
+				}
+				c.RunFor(5 * time.Second)
+				for index := range documentCount {
+					client.sendProviderMessage(fmt.Sprint(index), syncUpdate, "edit")
+					c.RunFor(time.Second)
+					expected := []string{encodeProviderMessage(fmt.Sprint(index), syncUpdate, "edit")}
+					assert.Equal(t, expected, c.findAttachment(index).describeEvents()[2:])
+				}
+
+				client.Close(protocol.CloseNormal, "")
+				c.expectClose(client, protocol.CloseTryAgainLater, "may not have committed")
+			})
+		}
 	}
 }
 
-func TestMessageWithAnEmptyNameDoesNotReachTheOnlyDocument(t *testing.T) {
-	if knownissue.ExpectFailure(t, `the room got a message of another provider`) {
-		return
+func TestConnectionWithOnlyAnInvalidNameIsRefused(t *testing.T) {
+	for _, name := range invalidNames {
+		c := startDocumentCluster(t, Config{})
+		client := c.openDocuments(0, false)
+		client.sendProviderMessage(name, hocuspocus.TypeToken, "")
+		client.sendProviderMessage(name, syncStep1, "")
+		c.RunFor(2 * time.Second)
+		c.expectClose(client, protocol.ClosePolicyViolation, "expected the room's ID")
 	}
-	c := startDocumentCluster(t, Config{})
-	client := c.openDocuments(1, false)
-	client.sendProviderMessage("", hocuspocus.TypeToken, "")
-	c.RunFor(time.Second)
-	assert.Empty(t, c.findAttachment(0).describeEvents()[2:], "the room got a message of another provider")
 }

@@ -43,13 +43,17 @@ func (c *httpConn) readIDMessage() {
 		return
 	}
 	switch address, _ := hocuspocus.CutField(message.Payload); {
-	case len(address) == 0:
-		c.rejectInvalidRequest(httpwire.NewError(http.StatusBadRequest, "expected the room's ID in the path /rooms/TYPE/ID, or in the first message"))
-	case c.settings.SpeaksHocuspocus:
+	case address != nil && c.settings.SpeaksHocuspocus: // Other documents can follow an invalid address.
 		c.serveDocuments(string(address))
+	case len(address) == 0:
+		c.rejectMissingID()
 	default:
 		c.routeToAddress(string(address))
 	}
+}
+
+func (c *httpConn) rejectMissingID() {
+	c.rejectInvalidRequest(httpwire.NewError(http.StatusBadRequest, "expected the room's ID in the path /rooms/TYPE/ID, or in the first message"))
 }
 
 // routeToAddress continues with the room that a message names.

@@ -101,7 +101,7 @@ type route struct {
 type Options struct {
 	Server Server
 	Limits *Limits
-	// FirstAddress is that of the first message.
+	// FirstAddress is that of the first message. It is the only address that Server can get although it is invalid.
 	FirstAddress      string
 	AllowsCompression bool
 }
@@ -138,10 +138,13 @@ func (c *Connection) selectRoute(prefix []byte) *route {
 	address, body := CutField(prefix)
 	r := c.lastRoute
 	switch {
-	case c.isShared() && hasInvalidAddress(prefix): // The room of lastRoute would close an unrelated document.
+	case hasInvalidAddress(prefix): // The room of lastRoute would close an unrelated document.
+		if IsValidAddress(r.address) { // Otherwise this is the first provider, whose refusal may close the connection.
+			c.beginSharing()
+		}
 		c.hasLostInput = true
 		return nil
-	case len(address) == 0 || len(address) > MaxAddressSize: // The room ignores or refuses it.
+	case address == nil: // The room ignores or refuses it.
 		body = nil
 	case string(address) != r.address:
 		c.beginSharing()

@@ -63,6 +63,9 @@ func EncodeMessage(address string, messageType Type, fields ...string) []byte {
 	return message
 }
 
+// IsValidAddress reports whether address has 1 to MaxAddressSize bytes.
+func IsValidAddress(address string) bool { return address != "" && len(address) <= MaxAddressSize }
+
 // hasInvalidAddress reports whether the message that starts with prefix declares an address of 0 bytes, or above MaxAddressSize.
 func hasInvalidAddress(prefix []byte) bool {
 	size, start := binary.Uvarint(prefix)
