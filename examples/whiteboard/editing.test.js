@@ -327,18 +327,37 @@ test("a message of spaces is not sent, and a long item wraps", async (t) => {
 });
 
 // This is an expected failure: see journal/bugs/whiteboard-page-loses-or-doubles-text.md. A fix expects "keep word".
-test("known issue: two pages that delete one word concurrently and both undo restore it twice", async (t) => {
-  const { local, remote, proxy, startOutage, waitForText } = await openBoard(t, "keep word");
-  await startOutage();
-  for (const page of [local, remote]) {
-    await selectRange(page, NOTE, 5, 9);
+/** Each page deletes its range of "keep one word" without having seen the other's deletion, and `local` stays offline. */
+async function deleteConcurrently(t, localRange, remoteRange) {
+  const board = await openBoard(t, "keep one word");
+  await board.startOutage();
+  for (const [page, range] of [[board.local, localRange], [board.remote, remoteRange]]) {
+    await selectRange(page, NOTE, ...range);
     await page.keyboard.press("Backspace");
   }
+  return board;
+}
+
+test("text that two pages delete concurrently returns once if one undoes after the other", async (t) => {
+  const { local, remote, proxy, waitForText } = await deleteConcurrently(t, [2, 13], [5, 8]);
   proxy.endOutage();
-  await local.getByText("Saved", { exact: true }).waitFor();
-  await waitForText(NOTE, "keep ");
+  await waitForText(NOTE, "ke");
+  await remote.keyboard.press("ControlOrMeta+z");
+  await waitForText(NOTE, "keone");
+  await local.keyboard.press("ControlOrMeta+z");
+  await waitForText(NOTE, "keep one word");
+});
+
+test("text that two pages delete and restore concurrently returns once", async (t) => {
+  const { local, remote, proxy, readEntry, waitForText } = await deleteConcurrently(t, [5, 13], [5, 8]);
+  await waitForText(NOTE, "keep  word", [remote]);
   for (const page of [local, remote]) await page.keyboard.press("ControlOrMeta+z");
-  await waitForText(NOTE, "keep wordword");
+  await typeText(local, NOTE, [8], "!");
+  await waitForText(NOTE, "keep one word", [remote]);
+  proxy.endOutage();
+  await waitForText(NOTE, "keep one! word");
+  await local.getByText("Saved", { exact: true }).waitFor();
+  assert.equal((await readEntry(NOTE)).text, "keep one! word");
 });
 
 test("undo changes only the focused text", async (t) => {

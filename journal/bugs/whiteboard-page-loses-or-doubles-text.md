@@ -11,9 +11,9 @@
 | A note was cut off after five lines, without a sign. | Its height was fixed. | A box grows to 20 lines, and the end of a longer text fades out. |
 | On a silently stalled connection, the page gave no warning for 30 s. | Only a closed socket counted as a reason. | It warns once changes have had no answer for 3 s. |
 | A message of spaces was sent, and a long checklist item was one cut line. | Only an empty input was refused, and an item was an `input`. | Blank text is dropped, and an item is a `textarea` that grows to 10 lines. |
+| A word that two pages had deleted concurrently returned twice if both undid that. | Each restored it with new IDs, and only its own history knew which characters those replaced. | The entry's `restoredIds` stores that, and a merge keeps one character per original ID. |
 
-**Open.** If two pages delete one word concurrently and both undo, it returns twice. Each restores it with new IDs, and the entry does not say which characters those replace.
-A fix would store that, or tell a page that its deletion had no effect. The test named "known issue" shows it.
+Telling a page that its deletion had no effect was rejected: the user who deleted second could then not undo at all.
 
 A restored character gets a new ID. With its old one, a committed text that preceded its deletion would have confirmed the restoration.
 `savedIdRanges` is part of `expected`, because an insertion and its deletion leave `text` and `textIds` as they were.

@@ -2,6 +2,8 @@ import { encodeIds } from "./text.js";
 
 const MAX_STEP_COUNT = 100;
 
+const listOriginalIds = (characters) => characters.map(({ originalId }) => originalId);
+
 /** The input types whose consecutive events at one caret position are undone together. */
 const COALESCED_INPUT_TYPES = ["insertText", "insertCompositionText", "deleteContentBackward", "deleteContentForward"];
 
@@ -16,7 +18,6 @@ const COALESCED_INPUT_TYPES = ["insertText", "insertCompositionText", "deleteCon
 export class TextHistory {
   #undoSteps = [];
   #redoSteps = [];
-  #originalIds = new Map();
   /** The `inputType` of the last undo step and the ID before its caret, while that step can be extended. */
   #lastInput;
 
@@ -47,8 +48,7 @@ export class TextHistory {
     let caretIndex;
     const replaceRange = (start, end, restored) => {
       const codePoints = restored.map(({ codePoint }) => codePoint);
-      const result = draft.replaceRange(characters, start, end, codePoints);
-      restored.forEach(({ id }, offset) => this.#originalIds.set(result[start + offset].id, id));
+      const result = draft.replaceRange(characters, start, end, codePoints, listOriginalIds(restored));
       inverseStep.push(this.#describeEdit({ characters, start, end, codePoints, result }));
       characters = result;
       caretIndex = start + restored.length;
@@ -57,8 +57,16 @@ export class TextHistory {
       for (const { insertedIds, deleted, predecessorRuns } of source.pop().reverse()) {
         for (const [start, end] of this.#findRanges(characters, insertedIds).reverse()) replaceRange(start, end, []);
         if (deleted.length === 0) continue;
-        const index = this.#findLastInRuns(characters, predecessorRuns) + 1;
-        replaceRange(index, index, deleted);
+        // Another page may have deleted and restored some of them too.
+        const indexes = new Map(listOriginalIds(characters).map((id, index) => [id, index]));
+        const insertions = new Map();
+        let index = this.#findLastInRuns(characters, predecessorRuns) + 1;
+        for (const character of deleted) {
+          if (indexes.has(character.originalId)) index = indexes.get(character.originalId) + 1;
+          else if (insertions.has(index)) insertions.get(index).push(character);
+          else insertions.set(index, [character]);
+        }
+        for (const [start, restored] of [...insertions].sort(([a], [b]) => b - a)) replaceRange(start, start, restored);
       }
     }
     this.#lastInput = undefined;
@@ -67,16 +75,11 @@ export class TextHistory {
     return { characters, caretIndex };
   }
 
-  #getOriginalId({ id }) {
-    return this.#originalIds.get(id) ?? id;
-  }
-
   #describeEdit({ characters, start, end, codePoints, result }) {
-    const toOriginal = (character) => ({ ...character, id: this.#getOriginalId(character) });
     return {
-      insertedIds: new Set(result.slice(start, start + codePoints.length).map((character) => this.#getOriginalId(character))),
-      deleted: characters.slice(start, end).map(toOriginal),
-      predecessorRuns: start < end ? encodeIds(characters.slice(0, start).map(toOriginal)) : [],
+      insertedIds: new Set(listOriginalIds(result.slice(start, start + codePoints.length))),
+      deleted: characters.slice(start, end),
+      predecessorRuns: start < end ? encodeIds(listOriginalIds(characters.slice(0, start))) : [],
     };
   }
 
@@ -84,7 +87,7 @@ export class TextHistory {
   #findRanges(characters, ids) {
     const ranges = [];
     characters.forEach((character, index) => {
-      if (!ids.has(this.#getOriginalId(character))) return;
+      if (!ids.has(character.originalId)) return;
       if (ranges.at(-1)?.[1] === index) ranges.at(-1)[1]++;
       else ranges.push([index, index + 1]);
     });
@@ -94,6 +97,6 @@ export class TextHistory {
   /** Returns the index of the last of `characters` whose original ID is in `runs`, or -1. */
   #findLastInRuns(characters, runs) {
     const ids = new Set(runs.flatMap(([firstId, count]) => Array.from({ length: count }, (_, offset) => firstId + offset)));
-    return characters.findLastIndex((character) => ids.has(this.#getOriginalId(character)));
+    return characters.findLastIndex((character) => ids.has(character.originalId));
   }
 }

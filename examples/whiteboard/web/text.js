@@ -1,6 +1,10 @@
 // Concurrent editing of an entry's `text`. Each code point has an ID, which the entry's `textIds` lists as
 // [firstId, count] runs. A page merges its own insertions and deletions into the latest committed text by ID, and
-// the room stores the result only if that text is still the latest. A character is `{ id, codePoint }`.
+// the room stores the result only if that text is still the latest. A character is `{ id, originalId, codePoint }`.
+//
+// A character that an undo restores gets a new ID, and keeps as `originalId` the one that it had when it was typed. The
+// entry's `restoredIds` lists those as [firstId, count, firstOriginalId] runs. No two characters of a text have the same
+// `originalId`, so if two pages delete one word and both undo, the restoration that commits first replaces the other.
 //
 // The text alone does not show whether an insertion was never saved, or was saved and then deleted by another page.
 // Each edit therefore also stores its page's [FIRST_ID, nextId] in the entry's `savedIdRanges`.
@@ -23,27 +27,49 @@ export function checkTextLength({ length }) {
 
 export const joinCharacters = (characters) => characters.map(({ codePoint }) => codePoint).join("");
 
-function areValidRuns(runs, characterCount) {
-  const isRun = (run) => Array.isArray(run) && run.length === 2 && run.every(Number.isSafeInteger) && run[1] > 0;
-  return Array.isArray(runs) && runs.every(isRun) && runs.reduce((sum, [, count]) => sum + count, 0) === characterCount;
+/** Returns the number of IDs in `runs`, or NaN unless each run has `fieldCount` integers. */
+function countIds(runs, fieldCount) {
+  const isRun = (run) => Array.isArray(run) && run.length === fieldCount && run.every(Number.isSafeInteger) && run[1] > 0;
+  return Array.isArray(runs) && runs.every(isRun) ? runs.reduce((sum, [, count]) => sum + count, 0) : NaN;
+}
+
+/** Returns a Map from ID to original ID. It is empty if `restoredIds` is invalid. */
+function decodeRestoredIds(restoredIds, characterCount) {
+  const originalIds = new Map();
+  for (const [firstId, count, firstOriginalId] of countIds(restoredIds, 3) <= characterCount ? restoredIds : []) {
+    for (let offset = 0; offset < count; offset++) originalIds.set(firstId + offset, firstOriginalId + offset);
+  }
+  return originalIds;
+}
+
+function encodeRestoredIds(characters) {
+  const restoredIds = [];
+  for (const { id, originalId } of characters) {
+    const run = restoredIds.at(-1);
+    if (run && id === run[0] + run[1] && originalId === run[2] + run[1]) run[1]++;
+    else if (id !== originalId) restoredIds.push([id, 1, originalId]);
+  }
+  return restoredIds;
 }
 
 /** Without valid `textIds`, as in an entry that was never edited, the IDs are the indexes. */
-export function decodeCharacters({ text, textIds }) {
+export function decodeCharacters({ text, textIds, restoredIds }) {
   const codePoints = [...text];
+  const originalIds = decodeRestoredIds(restoredIds, codePoints.length);
   const characters = [];
-  for (const [firstId, count] of areValidRuns(textIds, codePoints.length) ? textIds : [[0, codePoints.length]]) {
+  for (const [firstId, count] of countIds(textIds, 2) === codePoints.length ? textIds : [[0, codePoints.length]]) {
     for (let offset = 0; offset < count; offset++) {
-      characters.push({ id: firstId + offset, codePoint: codePoints[characters.length] });
+      const id = firstId + offset;
+      characters.push({ id, originalId: originalIds.get(id) ?? id, codePoint: codePoints[characters.length] });
     }
   }
   return characters;
 }
 
-/** Returns the IDs of `characters` as [firstId, count] runs. */
-export function encodeIds(characters) {
+/** Returns `ids` as [firstId, count] runs. */
+export function encodeIds(ids) {
   const textIds = [];
-  for (const { id } of characters) {
+  for (const id of ids) {
     const run = textIds.at(-1);
     if (run && id === run[0] + run[1]) run[1]++;
     else textIds.push([id, 1]);
@@ -67,9 +93,15 @@ export class TextDraft {
   #insertedIds = new Set();
   #deletedIds = new Set();
 
-  /** Records that `codePoints` replace `characters` from index `start` to `end`, and returns the result. */
-  replaceRange(characters, start, end, codePoints) {
-    const inserted = codePoints.map((codePoint) => ({ id: nextId++, codePoint }));
+  /**
+   * Records that `codePoints` replace `characters` from index `start` to `end`, and returns the result.
+   * An undo or a redo passes the `originalIds` of `codePoints`.
+   */
+  replaceRange(characters, start, end, codePoints, originalIds = []) {
+    const inserted = codePoints.map((codePoint, offset) => {
+      const id = nextId++;
+      return { id, originalId: originalIds[offset] ?? id, codePoint };
+    });
     for (const { id } of inserted) this.#insertedIds.add(id);
     for (const { id } of characters.slice(start, end)) {
       this.#insertedIds.delete(id);
@@ -86,7 +118,11 @@ export class TextDraft {
 
   /** Ends the insertions that the committed `entry` contains or once contained, so that another page can delete them. */
   confirmInsertions(entry) {
-    for (const { id } of decodeCharacters(entry)) this.#insertedIds.delete(id);
+    const remaining = decodeCharacters(entry).filter(({ id }) => !this.#deletedIds.has(id));
+    const originalIds = new Set(remaining.map(({ originalId }) => originalId));
+    for (const { id, originalId } of this.#characters) {
+      if (originalIds.has(originalId)) this.#insertedIds.delete(id);
+    }
     const savedEndId = listSavedIdRanges(entry).find(isOwnRange)?.[1];
     for (const id of this.#insertedIds) {
       if (id < savedEndId) this.#insertedIds.delete(id);
@@ -100,13 +136,14 @@ export class TextDraft {
   /** Returns the text fields of `entry` with the draft applied. An insertion follows its nearest remaining predecessor. */
   mergeText(entry) {
     const committed = decodeCharacters(entry);
-    const committedIds = new Set(committed.map(({ id }) => id));
+    const committedIds = new Map(committed.map(({ id, originalId }) => [originalId, id]));
     const merged = [];
     const insertionsByPredecessor = new Map([[undefined, merged]]);
     let predecessorId;
     for (const character of this.#characters) {
-      if (committedIds.has(character.id)) {
-        predecessorId = character.id;
+      const committedId = committedIds.get(character.originalId);
+      if (committedId !== undefined && !this.#deletedIds.has(committedId)) {
+        predecessorId = committedId;
       } else if (this.#insertedIds.has(character.id)) {
         if (!insertionsByPredecessor.has(predecessorId)) insertionsByPredecessor.set(predecessorId, []);
         insertionsByPredecessor.get(predecessorId).push(character);
@@ -116,6 +153,7 @@ export class TextDraft {
       if (!this.#deletedIds.has(character.id)) merged.push(character);
       insertionsByPredecessor.get(character.id)?.forEach((inserted) => merged.push(inserted));
     }
-    return { text: joinCharacters(merged), textIds: encodeIds(merged) };
+    const textIds = encodeIds(merged.map(({ id }) => id));
+    return { text: joinCharacters(merged), textIds, restoredIds: encodeRestoredIds(merged) };
   }
 }
