@@ -187,3 +187,17 @@ test("the gateway asks a provider for a new token before the last expires", asyn
   await saveText(client, "stored");
   assert.deepEqual(closeCodes, []);
 });
+
+test("a provider with an invalid name leaves the others working, in any position", async (t) => {
+  for (const invalidName of ["", "x".repeat(2000)]) {
+    for (const invalidIndex of [0, 1, 2]) {
+      const { closeCodes, openDocument } = openConnection(t);
+      const clients = [0, 1, 2].map((index) => openDocument(index === invalidIndex ? invalidName : undefined));
+      const [invalidClient] = clients.splice(invalidIndex, 1);
+      invalidClient.text.insert(0, "discarded");
+      for (const client of clients) await saveText(client, "saved");
+      assert.deepEqual([closeCodes, ...clients.map(({ closeReasons }) => closeReasons)], [[], [], []]);
+      assert.ok(!isSaved(invalidClient));
+    }
+  }
+});
