@@ -40,7 +40,7 @@ Two equal reads do not cover a writer that stalls, as `ssh vault cat secret > se
 
 We first used inotify alone, and guessed that a close follows every modification. A new timestamp or a `truncate` has none, so an independent tester, a model, kept an old secret valid indefinitely
 with `touch -m`. A modification now counts only while the file is open. inotify also misses the writes in a new directory before its watch, and those of an overflowed queue. The lease covers both.
-Delaying every file without a history was rejected: each update of a Kubernetes volume is a new directory.
+Delaying every file without a history was rejected: each update of a Kubernetes volume is a new directory. Only those in a [replaced directory](bugs/half-written-jwt-secret-is-loaded.md) wait.
 
 ### Open links
 

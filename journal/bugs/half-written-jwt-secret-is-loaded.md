@@ -14,16 +14,17 @@ has the options, and how [links are verified again](../rotation.md#open-links).
 
 **Limits.** A secret cannot be replaced by its own prefix without a restart. A writer that dies leaves the same file and the same events as one that has finished.
 
-**Still open.** A node that may not lease the file, because another user owns it, misses a writer that began before the node watched its directory, or whose events overflowed the queue.
-`TestPartialFileOfAnotherUserInANewDirectoryIsNotLoaded` is an expected failure.
+**Third fix.** A node that may not lease the file, because another user owns it, missed a writer that began before the node watched its directory, or whose events overflowed the queue.
+It now knows when it lacks those events, and then waits for a close, a rename, or a minute without a change. The earlier objection was that each update of a Kubernetes volume is a new directory.
+But that one has a new path, behind a link that is renamed into place, so only a directory that is replaced under its own path causes the wait. A complete file there loads a minute later than before, and `status` names it meanwhile.
 
-**Why no rule is right there.** Take two runs, in which root creates a directory and writes 40 bytes to a file in it before the node looks. In the first, the writer has closed the file, which is a complete secret.
+**Why the wait must end.** Take two runs, in which root creates a directory and writes 40 bytes to a file in it before the node looks. In the first, the writer has closed the file, which is a complete secret.
 In the second, it has stalled. Content, size and times are equal, and no event follows in either. An unprivileged process has no other way to ask for writers: a lease needs the owner, `/proc/PID/fd` the
-writer's user, fanotify for a whole file system `CAP_SYS_ADMIN`, and the `ETXTBSY` of `execve` an executable file. These options were reasoned, not built:
+writer's user, fanotify for a whole file system `CAP_SYS_ADMIN`, and the `ETXTBSY` of `execve` an executable file. A node that loads the first file after any finite time thus also loads the second, if its writer stalls for longer. These options were reasoned, not built:
 
 | Option | Verdict |
 |---|---|
-| Do not load a file without a history | The first run then keeps its old secret, which may have leaked, until an operator acts. That is worse than the second run today, whose prefix has at least 32 secret bytes and is replaced when the writer ends. |
+| Never load a file without a history | The first run then keeps its old secret, which may have leaked, until an operator acts. That is worse than the second run, whose prefix has at least 32 secret bytes and is replaced when the writer ends. |
 | Watch the parent, and the new directory as soon as it appears | It narrows the window, but `mkdir` and `open` can both precede the watch. |
 
 **Tests.** `TestTruncatedSecretIsNotReloaded`, `TestHalfWrittenNewSecretIsNotLoaded`, `TestHalfWrittenAuthorityBundleIsNotLoaded`, `internal/env/filewatch/writers_linux_test.go`,

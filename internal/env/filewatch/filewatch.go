@@ -191,7 +191,7 @@ func (p *poller[T]) checkWriters() (err error) {
 		writers := p.watcher.getWriters()
 		writers.trackFile(file.Path)
 		if !slices.ContainsFunc(p.loadedFiles, file.isEqual) && writers.isBeingWritten(file.Path) {
-			err = cmp.Or(err, fmt.Errorf("%s is still open for writing; end its writer, or rename a complete file to that path", file.Path))
+			err = cmp.Or(err, fmt.Errorf("%s may still be open for writing; end its writer, or rename a complete file to that path", file.Path))
 		}
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,6 +16,10 @@ const (
 	// replacementEvents end the writes to a name. A file that is renamed into place is complete by convention.
 	replacementEvents = unix.IN_DELETE | unix.IN_MOVED_FROM | unix.IN_MOVED_TO
 	watchedEvents     = unix.IN_OPEN | unix.IN_MODIFY | unix.IN_CLOSE | replacementEvents | unix.IN_EXCL_UNLINK
+
+	// unobservedWriteTimeout is how long a file counts as being written after its last change, if its writer may have
+	// opened it unobserved. A complete file has no further event either, so the wait must end.
+	unobservedWriteTimeout = time.Minute
 )
 
 // writerTracker knows which files are being written. It is safe for concurrent use.
@@ -25,10 +30,18 @@ const (
 //
 // If the kernel does not answer [probeWriters], the tracker relies on the events of inotify. It watches each file's directory, which
 // shows a new file from its first byte, and the file itself, which shows a writer that uses another path, as with a bind mount.
+//
+// Events are missing if the queue has overflowed, or if a watched directory was replaced. Each file there then counts as
+// being written until a writer closes it, or for unobservedWriteTimeout. A symbolic link that leads to
+// another directory, as in an update of a Kubernetes volume, counts as a rename.
 type writerTracker struct {
 	mutex     sync.Mutex
 	fd        int // negative once closed
 	openFiles map[watchedFile]fileUse
+	// directoryWatches has the last watch of each directory, by its path without symbolic links.
+	directoryWatches map[string]int
+	// unobservedFiles may have a writer that openFiles lacks. Each has the time of its last possible change.
+	unobservedFiles map[watchedFile]time.Time
 }
 
 // fileUse describes a file that is open. A modification of any other, such as a new timestamp, has no close to wait for.
@@ -45,7 +58,10 @@ type watchedFile struct {
 
 func newWriterTracker() (*writerTracker, error) {
 	fd, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
-	return &writerTracker{fd: fd, openFiles: map[watchedFile]fileUse{}}, os.NewSyscallError("inotify_init1", err)
+	tracker := &writerTracker{
+		fd: fd, openFiles: map[watchedFile]fileUse{}, directoryWatches: map[string]int{}, unobservedFiles: map[watchedFile]time.Time{},
+	}
+	return tracker, os.NewSyscallError("inotify_init1", err)
 }
 
 // trackFile makes the events of path, and of the other files in its directory, count from now on. Call it at every poll.
@@ -58,7 +74,7 @@ func (t *writerTracker) isBeingWritten(path string) bool {
 	return t.hasUnfinishedWrite(path)
 }
 
-// hasUnfinishedWrite watches path, and reports whether its events show a modification and no close after it.
+// hasUnfinishedWrite watches path, and reports whether its events show a modification and no close after it, or may lack one.
 func (t *writerTracker) hasUnfinishedWrite(path string) bool {
 	path, err := filepath.EvalSymlinks(path)
 	if err != nil {
@@ -67,10 +83,28 @@ func (t *writerTracker) hasUnfinishedWrite(path string) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	// A repeated call returns the same watch, and a failed one -1, which has no events.
-	directoryWatch, _ := unix.InotifyAddWatch(t.fd, filepath.Dir(path), watchedEvents)
+	directory := filepath.Dir(path)
+	directoryWatch, _ := unix.InotifyAddWatch(t.fd, directory, watchedEvents)
 	fileWatch, _ := unix.InotifyAddWatch(t.fd, path, watchedEvents)
+	if previousWatch, found := t.directoryWatches[directory]; found && previousWatch != directoryWatch {
+		t.markUnobserved(directory, directoryWatch)
+	}
+	t.directoryWatches[directory] = directoryWatch
 	t.readEvents()
-	return t.openFiles[watchedFile{directoryWatch, filepath.Base(path)}].isModified || t.openFiles[watchedFile{fileWatch, ""}].isModified
+	maps.DeleteFunc(t.unobservedFiles, func(_ watchedFile, changeTime time.Time) bool {
+		return time.Since(changeTime) >= unobservedWriteTimeout
+	})
+	file := watchedFile{directoryWatch, filepath.Base(path)}
+	_, isUnobserved := t.unobservedFiles[file]
+	return isUnobserved || t.openFiles[file].isModified || t.openFiles[watchedFile{fileWatch, ""}].isModified
+}
+
+// markUnobserved adds the files of directory, which has watch, to unobservedFiles.
+func (t *writerTracker) markUnobserved(directory string, watch int) {
+	entries, _ := os.ReadDir(directory) // The directory may be gone.
+	for _, entry := range entries {
+		t.unobservedFiles[watchedFile{watch, entry.Name()}] = time.Now()
+	}
 }
 
 func (t *writerTracker) readEvents() {
@@ -93,6 +127,11 @@ func (t *writerTracker) readEvents() {
 }
 
 func (t *writerTracker) applyEvent(file watchedFile, mask uint32) {
+	if mask&(unix.IN_CLOSE_WRITE|replacementEvents) != 0 {
+		delete(t.unobservedFiles, file)
+	} else if _, isUnobserved := t.unobservedFiles[file]; isUnobserved && mask&unix.IN_MODIFY != 0 {
+		t.unobservedFiles[file] = time.Now()
+	}
 	use := t.openFiles[file]
 	switch {
 	case mask&unix.IN_OPEN != 0:
@@ -110,6 +149,9 @@ func (t *writerTracker) applyEvent(file watchedFile, mask uint32) {
 		return
 	case mask&unix.IN_Q_OVERFLOW != 0: // A lost close must not block a file forever.
 		clear(t.openFiles)
+		for directory, watch := range t.directoryWatches {
+			t.markUnobserved(directory, watch)
+		}
 	}
 	if use.openCount > 0 {
 		t.openFiles[file] = use

@@ -9,8 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
+	"golang.org/x/sys/unix"
 )
 
 // denyLeases makes the process act as a user that does not own the files.
@@ -50,7 +49,7 @@ func TestContentAppliesOnlyAfterItsWriterHasClosedTheFile(t *testing.T) {
 				require.NoError(t, err)
 				waitForPolls(1000)
 				require.Equal(t, 1, getNumber())
-				require.ErrorContains(t, watcher.GetError(), path+" is still open for writing")
+				require.ErrorContains(t, watcher.GetError(), path+" may still be open for writing")
 
 				_, err = file.WriteString("4")
 				require.NoError(t, err)
@@ -116,30 +115,61 @@ func TestModificationWithoutAnOpenFileDelaysNoReload(t *testing.T) {
 	}
 }
 
-func TestPartialFileInANewDirectoryIsNotLoaded(t *testing.T) {
-	synctest.Test(t, checkPartialFileInNewDirectory)
-}
-
-// See journal/bugs/half-written-jwt-secret-is-loaded.md.
-func TestPartialFileOfAnotherUserInANewDirectoryIsNotLoaded(t *testing.T) {
-	if knownissue.ExpectFailure(t, "the partial file was loaded") {
-		return
-	}
-	denyLeases(t)
-	synctest.Test(t, checkPartialFileInNewDirectory)
-}
-
-func checkPartialFileInNewDirectory(t *testing.T) {
-	_, path, getNumber := watchNumber(t, slog.New(slog.DiscardHandler))
+// replaceDirectory removes the directory of path, and creates it again.
+func replaceDirectory(t *testing.T, path string) {
 	require.NoError(t, os.RemoveAll(filepath.Dir(path)))
 	require.NoError(t, os.Mkdir(filepath.Dir(path), 0o700))
-	file, err := os.Create(path)
-	require.NoError(t, err)
-	_, err = file.WriteString("23")
-	require.NoError(t, err)
-	waitForPolls(10)
-	require.Equal(t, 1, getNumber(), "the partial file was loaded")
-	require.NoError(t, file.Close())
-	waitForPolls(2)
-	require.Equal(t, 23, getNumber())
+}
+
+func TestPartialFileInANewDirectoryIsNotLoaded(t *testing.T) {
+	runAsEachUser(t, func(t *testing.T) {
+		_, path, getNumber := watchNumber(t, slog.New(slog.DiscardHandler))
+		replaceDirectory(t, path)
+		file, err := os.Create(path)
+		require.NoError(t, err)
+		for _, digit := range []string{"2", "3", "4"} {
+			_, err = file.WriteString(digit)
+			require.NoError(t, err)
+			waitForPolls(int(unobservedWriteTimeout/pollInterval) - 2)
+			require.Equal(t, 1, getNumber(), "the partial file was loaded")
+		}
+		require.NoError(t, file.Close())
+		waitForPolls(1)
+		require.Equal(t, 234, getNumber())
+	})
+}
+
+func TestCompleteFileOfAnotherUserInANewDirectoryIsLoadedAfterTheTimeout(t *testing.T) {
+	denyLeases(t)
+	synctest.Test(t, func(t *testing.T) {
+		watcher, path, getNumber := watchNumber(t, slog.New(slog.DiscardHandler))
+		replaceDirectory(t, path)
+		writeFile(t, path, "2")
+		waitForPolls(4)
+		require.ErrorContains(t, watcher.GetError(), path+" may still be open for writing")
+		waitForPolls(int(unobservedWriteTimeout / pollInterval))
+		require.Equal(t, 2, getNumber())
+		require.NoError(t, watcher.GetError())
+	})
+}
+
+func TestPartialFileIsNotLoadedAfterAnOverflowOfTheEventQueue(t *testing.T) {
+	denyLeases(t)
+	synctest.Test(t, func(t *testing.T) {
+		watcher, path, getNumber := watchNumber(t, slog.New(slog.DiscardHandler))
+		file, err := os.Create(path)
+		require.NoError(t, err)
+		_, err = file.WriteString("23")
+		require.NoError(t, err)
+		waitForPolls(2)
+		writers := watcher.getWriters()
+		writers.mutex.Lock()
+		writers.applyEvent(watchedFile{watch: -1}, unix.IN_Q_OVERFLOW)
+		writers.mutex.Unlock()
+		waitForPolls(10)
+		require.Equal(t, 1, getNumber(), "the partial file was loaded")
+		require.NoError(t, file.Close())
+		waitForPolls(1)
+		require.Equal(t, 23, getNumber())
+	})
 }
