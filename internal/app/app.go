@@ -231,6 +231,8 @@ type Effects struct {
 	// WaitShare, from 0 to 1, estimates the share of the room's recent turn time in which its code was blocked.
 	// It is zero without [Event.MeasuresWait], and in virtual time.
 	WaitShare float64
+	// IsWaitSampled says that WaitShare is from current samples. Otherwise that is zero.
+	IsWaitSampled bool
 }
 
 // ReplayNeed tells the host for which sockets it must keep the room's recent output.

@@ -139,7 +139,11 @@ func runBusiest(c *listCommand, _ []string) error {
 		return err
 	}
 	return printRows(c.printer, survey.Busiest, []any{"ROOM", "HOST", "CPU", "QUEUED_EVENTS", "CACHE_BYTES"}, func(room protocol.RoomLoad) []any {
-		return []any{room.Room, room.Host, fmt.Sprintf("%.2f%%", room.CPUPercent), room.QueuedEventCount, room.CacheBytes}
+		cpu := fmt.Sprintf("%.2f%%", room.CPUPercent)
+		if room.IsCPUUpperBound {
+			cpu = "<=" + cpu
+		}
+		return []any{room.Room, room.Host, cpu, room.QueuedEventCount, room.CacheBytes}
 	})
 }
 

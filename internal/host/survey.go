@@ -53,12 +53,13 @@ func (h *Host) surveyRooms(prefix string) protocol.Survey {
 	meteredTime := time.Duration(workPeriodTicks+h.tickCount%workPeriodTicks) * time.Second / time.Duration(ticksPerSecond)
 	for _, r := range h.awakeRooms.Items {
 		if work := r.measureLoad(protocol.ResourceCPU); work > 0 && strings.HasPrefix(string(r.id), prefix) {
-			cpuTime := float64(work)
+			waitShare, isKnown := 0.0, true
 			if instance := r.activity.instance; instance != nil {
-				cpuTime *= 1 - instance.GetWaitShare()
+				waitShare, isKnown = instance.GetWaitShare()
 			}
+			cpuTime := float64(work) * (1 - waitShare)
 			survey.Busiest = append(survey.Busiest, protocol.RoomLoad{
-				Room: r.id, Host: h.config.ID, CPUPercent: 100 * cpuTime / float64(meteredTime),
+				Room: r.id, Host: h.config.ID, CPUPercent: 100 * cpuTime / float64(meteredTime), IsCPUUpperBound: !isKnown,
 				QueuedEventCount: r.activity.queue.Len(), CacheBytes: r.activity.cacheBytes,
 			})
 		}

@@ -20,9 +20,11 @@ type RoomLoad struct {
 	Room RoomID `json:"room"`
 	Host NodeID `json:"host"`
 	// CPUPercent estimates the share of one core that its turns, commits and outputs take.
-	CPUPercent       float64 `json:"cpu_percent"`
-	QueuedEventCount int     `json:"queued_events"`
-	CacheBytes       int     `json:"cache_bytes"`
+	CPUPercent float64 `json:"cpu_percent"`
+	// IsCPUUpperBound says that CPUPercent includes any time in which a handler was blocked, because that has no current sample.
+	IsCPUUpperBound  bool `json:"cpu_is_upper_bound"`
+	QueuedEventCount int  `json:"queued_events"`
+	CacheBytes       int  `json:"cache_bytes"`
 }
 
 // RoomError is the cause of a room's last failed turn on Host.

@@ -31,7 +31,9 @@ Parsing a profile by lines instead of one regular expression, and classifying ea
 |---|---|---|---|
 | 10.6, 11.4 s | 11.2, 12.8 s | 14.3, 14.8 s | 10.6, 11.7 s |
 
-**Still open.** After a profile that takes 2 s, the next one is up to 50 s away, and a room that begins to sleep meanwhile counts as computing (`TestSleepIsMeasuredAfterACostlyProfile`).
+**The third fix reports what is unknown.** After a profile that takes 2 s, the next one is up to 50 s away, and a room that began to sleep meanwhile counted as computing.
+A room's samples now expire after 1 s of its turns without a new one. A room with slow turns and no current sample is listed with an upper bound, such as `<=80.00%`
+(`TestEstimateExpiresWhileTheBudgetPermitsNoProfile`). Omitting the figure was rejected, because a room that does compute would lose its rank. No cheaper measurement was found:
 Go's counts of running goroutines are cheap, but they name no room, and omit C code.
 A goroutine profile during the command would see only the rooms that are in a turn at that instant. A CPU profile would miss every host that runs a continuous profiler, since a process has only one.
 

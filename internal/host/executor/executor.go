@@ -73,8 +73,8 @@ type batch struct {
 	instance *Instance
 	events   []app.Event
 	duration time.Duration
-	// waitShare is the [app.Effects.WaitShare] of the effects that were reset last.
-	waitShare float64
+	// waitEstimate is from the effects that were reset last.
+	waitEstimate waitEstimate
 	// constructionDuration is the part of duration that constructors took, without a running one since constructionStartTime.
 	constructionDuration  time.Duration
 	constructionStartTime env.Instant
@@ -329,7 +329,7 @@ func (e *Executor) setConstructing(isConstructing bool) {
 // recordDuration gives the instance the cost of the turns of a finished batch.
 func (e *Executor) recordDuration() {
 	instance, turnCount := e.instance, time.Duration(max(e.turnCount, 1))
-	instance.waitMeter.recordBatch(e.duration, e.waitShare, int(turnCount))
+	instance.waitMeter.recordBatch(e.duration, e.waitEstimate, int(turnCount))
 	if !e.mayConstruct() {
 		instance.previousTurnDuration = instance.turnDuration
 		instance.turnDuration = e.duration / turnCount
@@ -381,7 +381,7 @@ func (e *Executor) deliverEffects() {
 }
 
 func (b *batch) resetEffects() {
-	b.waitShare = b.effects.WaitShare
+	b.waitEstimate = waitEstimate{b.effects.WaitShare, b.effects.IsWaitSampled}
 	b.effects = app.Effects{
 		Writes: slicesx.Truncate(b.effects.Writes), Outputs: slicesx.Truncate(b.effects.Outputs), Presence: slicesx.Truncate(b.effects.Presence),
 	}

@@ -72,7 +72,8 @@ func (i *Instance) GetLastTurnDuration() (duration time.Duration, isTimed bool) 
 }
 
 // GetWaitShare estimates the share of the room's recent turn time that used no CPU, from 0 to 1.
-func (i *Instance) GetWaitShare() float64 { return i.waitMeter.waitShare }
+// It is zero and not known while a room with slow turns has no current sample.
+func (i *Instance) GetWaitShare() (share float64, isKnown bool) { return i.waitMeter.getShare() }
 
 // HasBriefTurns reports whether the room's turns gain from sharing a worker and a commit.
 func (i *Instance) HasBriefTurns() bool { return i.GetTurnDuration() <= maxBriefDuration }

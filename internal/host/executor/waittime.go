@@ -11,14 +11,24 @@ const measuredTurnCount = 10_000
 // so a room that computes only in rare turns keeps its whole load.
 type waitMeter struct {
 	remainingTurnCount int
-	waitShare          float64
+	estimate           waitEstimate
+}
+
+// waitEstimate has [app.Effects.WaitShare] and [app.Effects.IsWaitSampled].
+type waitEstimate struct {
+	share     float64
+	isSampled bool
+}
+
+func (m *waitMeter) getShare() (share float64, isKnown bool) {
+	return m.estimate.share, m.estimate.isSampled || !m.needsMeasurement()
 }
 
 func (m *waitMeter) needsMeasurement() bool { return m.remainingTurnCount > 0 }
 
-// recordBatch takes the batch's last [app.Effects.WaitShare].
-func (m *waitMeter) recordBatch(duration time.Duration, waitShare float64, turnCount int) {
-	m.waitShare = waitShare
+// recordBatch takes the batch's last estimate.
+func (m *waitMeter) recordBatch(duration time.Duration, estimate waitEstimate, turnCount int) {
+	m.estimate = estimate
 	m.remainingTurnCount = max(m.remainingTurnCount-turnCount, 0)
 	if duration > time.Duration(turnCount)*maxBriefDuration && duration > maxCheapDuration {
 		m.remainingTurnCount = measuredTurnCount

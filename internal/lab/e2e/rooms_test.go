@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -108,7 +109,8 @@ func TestBusiestDoesNotCountSleepingAsCPUTime(t *testing.T) {
 			clients[mode+":"+frame] = dialRoom(t, cluster.GetManifest().ListGatewayURLs()[0], room, nil)
 		}
 	}
-	for range 15 {
+	// A room that sleeps also computes briefly. With fewer than 12 samples, one of that time would exceed the limit below.
+	for range 45 {
 		for key, client := range clients {
 			_, frame, _ := strings.Cut(key, ":")
 			client.requireEchoOf(frame)
@@ -123,6 +125,17 @@ func TestBusiestDoesNotCountSleepingAsCPUTime(t *testing.T) {
 	for _, mode := range modes {
 		require.Less(t, percents[mode+"-sleep"], percents[mode+"-compute"]/3, "%v", percents)
 	}
+	require.NotRegexp(t, `-sleep +\S+ +<=`, cluster.runAdmin("busiest").requireSuccess())
+
+	// A room's first slow turn is not sampled.
+	waitUntil(t, func() error {
+		room := "tree/unsampled-" + rand.Text()
+		dialRoom(t, cluster.GetManifest().ListGatewayURLs()[0], room, nil).requireEchoOf("sleep 40")
+		if table := cluster.runAdmin("busiest", "--prefix="+room).requireSuccess(); !strings.Contains(table, " <=") {
+			return fmt.Errorf("the CPU time is not marked as an upper bound: %s", table)
+		}
+		return nil
+	})
 }
 
 func TestDeleteClosesSocketsAndLeavesAnEmptyRoomWithALaterEpoch(t *testing.T) {

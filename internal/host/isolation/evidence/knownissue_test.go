@@ -3,7 +3,6 @@ package evidence
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,12 +39,4 @@ func TestGoroutineThatLoopsForAnHourRestartsItsHost(t *testing.T) {
 	watch.addSamples(sample, 3600)
 	require.NotEmpty(t, faults)
 	require.True(t, faults[len(faults)-1].NeedsRestart, "the goroutine is still running")
-}
-
-// See journal/bugs/busiest-counts-sleeping-as-cpu-time.md.
-func TestSleepIsMeasuredAfterACostlyProfile(t *testing.T) {
-	if knownissue.ExpectFailure(t, "sleeping counts as CPU time") {
-		return
-	}
-	require.Positive(t, measureSleepingRoom(t, time.Now().Add(time.Minute), 300*time.Millisecond), "sleeping counts as CPU time")
 }

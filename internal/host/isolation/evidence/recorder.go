@@ -103,7 +103,7 @@ func (r *recordedRoom) enterTurn() {
 
 func (r *recordedRoom) leaveTurn() {
 	if r.measuresWait {
-		r.effects.WaitShare = r.waitSampler.leaveTurn(&r.waitEstimate)
+		r.effects.WaitShare, r.effects.IsWaitSampled = r.waitSampler.leaveTurn(&r.waitEstimate)
 	}
 	r.table.recordRun(r.slot)
 	r.slot.isInTurn.Store(false)

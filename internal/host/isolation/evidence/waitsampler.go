@@ -19,6 +19,8 @@ const (
 	minProfiledTurnAge = 125 * time.Microsecond
 	// waitSampleWindow is about the number of a room's latest samples that its estimate covers.
 	waitSampleWindow = 16
+	// maxUnsampledTurnTime is the turn time without a sample after which a room's estimate expires.
+	maxUnsampledTurnTime = 20 * meanWaitSampleInterval
 )
 
 // waitSampler estimates the share of a room's turn time in which its code is blocked, as when it sleeps.
@@ -42,6 +44,17 @@ type waitEstimate struct {
 	room        protocol.RoomID
 	share       float64
 	sampleCount int
+	// unsampledTurnTime is the duration of the measured turns that have ended since the last sample.
+	unsampledTurnTime time.Duration
+	lastSampleTime    time.Time
+}
+
+// addTurn discards the samples if they no longer describe the room, as after a profile that has used up the budget.
+func (e *waitEstimate) addTurn(startTime, endTime time.Time) {
+	e.unsampledTurnTime += min(endTime.Sub(startTime), endTime.Sub(e.lastSampleTime))
+	if e.unsampledTurnTime > maxUnsampledTurnTime {
+		e.share, e.sampleCount = 0, 0
+	}
 }
 
 func (e *waitEstimate) addSample(isBlocked bool) {
@@ -49,6 +62,7 @@ func (e *waitEstimate) addSample(isBlocked bool) {
 	if isBlocked {
 		sample = 1
 	}
+	e.unsampledTurnTime, e.lastSampleTime = 0, time.Now()
 	e.sampleCount = min(e.sampleCount+1, waitSampleWindow)
 	e.share += (sample - e.share) / float64(e.sampleCount)
 }
@@ -64,12 +78,13 @@ func (s *waitSampler) enterTurn(estimate *waitEstimate) {
 	}
 }
 
-// leaveTurn returns the room's estimate, from 0 to 1.
-func (s *waitSampler) leaveTurn(estimate *waitEstimate) (share float64) {
+// leaveTurn returns the room's estimate, from 0 to 1. Without a current sample it is zero.
+func (s *waitSampler) leaveTurn(estimate *waitEstimate) (share float64, isSampled bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	estimate.addTurn(s.turns[estimate], time.Now())
 	delete(s.turns, estimate)
-	return estimate.share
+	return estimate.share, estimate.sampleCount > 0
 }
 
 func (s *waitSampler) sampleUntilIdle() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -71,9 +72,8 @@ func TestProfilesStayWithinTheirBudget(t *testing.T) {
 }
 
 // measureSleepingRoom returns the first WaitShare above zero of a room whose turns sleep, or zero after timeout.
-func measureSleepingRoom(t *testing.T, resumeTime time.Time, timeout time.Duration) float64 {
+func measureSleepingRoom(t *testing.T, timeout time.Duration) float64 {
 	recorder := newTestRecorder(t, func(app.RoomConfig, *app.Effects) { time.Sleep(100 * time.Millisecond) })
-	recorder.waitSampler.resumeTime = resumeTime
 	room, effects := recorder.NewRoom(app.RoomConfig{ID: "a/1"}), new(app.Effects)
 	for deadline := time.Now().Add(timeout); effects.WaitShare == 0 && time.Now().Before(deadline); {
 		require.NoError(t, room.RunTurn(&app.Event{MeasuresWait: true}, effects))
@@ -89,5 +89,33 @@ func TestFirstSampleIsNotDelayedByManyGoroutines(t *testing.T) {
 	for range 50_000 {
 		goroutines.Go(func() { <-done })
 	}
-	require.Positive(t, measureSleepingRoom(t, time.Time{}, 5*time.Second))
+	require.Positive(t, measureSleepingRoom(t, 5*time.Second))
+}
+
+// A room that began to sleep after a costly profile counted as computing until the next one.
+func TestEstimateExpiresWhileTheBudgetPermitsNoProfile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sampler := waitSampler{turns: map[*waitEstimate]time.Time{}, isSampling: true} // No goroutine takes samples.
+		var estimate waitEstimate
+		runTurn := func(duration time.Duration) (isSampled bool) {
+			sampler.enterTurn(&estimate)
+			time.Sleep(duration)
+			_, isSampled = sampler.leaveTurn(&estimate)
+			return isSampled
+		}
+		require.False(t, runTurn(time.Millisecond))
+		for range waitSampleWindow {
+			estimate.addSample(false)
+		}
+		time.Sleep(time.Hour)
+		require.True(t, runTurn(maxUnsampledTurnTime), "the time between turns must not count")
+		require.False(t, runTurn(time.Millisecond))
+
+		sampler.enterTurn(&estimate)
+		time.Sleep(time.Minute)
+		estimate.addSample(true)
+		share, isSampled := sampler.leaveTurn(&estimate)
+		require.True(t, isSampled, "the part of a turn before its sample must not count")
+		require.Equal(t, 1.0, share, "the expired samples must not count")
+	})
 }

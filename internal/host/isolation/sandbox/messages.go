@@ -64,6 +64,7 @@ type TurnReply struct {
 	Failure           string
 	FailureCount      int
 	WaitShare         float64
+	IsWaitSampled     bool
 	Repeat            bool
 	HasConversionStep bool
 	Migrations        *app.MigrationPlan

@@ -127,7 +127,8 @@ func (i *remoteInstance) appendEffects(effects *app.Effects, reply *TurnReply) {
 	effects.LazyWriteCount += reply.LazyWriteCount
 	effects.RequiredSchema = max(effects.RequiredSchema, reply.RequiredSchema)
 	effects.QueryCount += reply.QueryCount
-	effects.WaitShare, effects.HasConversionStep = reply.WaitShare, reply.HasConversionStep
+	effects.WaitShare, effects.IsWaitSampled = reply.WaitShare, reply.IsWaitSampled
+	effects.HasConversionStep = reply.HasConversionStep
 	effects.ReplayNeed = cmp.Or(reply.ReplayNeed, effects.ReplayNeed)
 	effects.Outputs = append(effects.Outputs, reply.Outputs...)
 	effects.Presence = append(effects.Presence, reply.Presence...)

@@ -184,7 +184,8 @@ func (i *servedInstance) runTurn(request *TurnRequest, logger *slog.Logger) {
 		Outputs: effects.Outputs, Blobs: i.blobs.extractParts(effects.Outputs),
 		Presence: effects.Presence, AlarmTime: effects.AlarmTime, AlarmChanged: effects.AlarmChanged, Repeat: effects.Repeat,
 		Failure: effects.Failure, FailureCount: effects.FailureCount, RequiredSchema: effects.RequiredSchema, MemorySize: i.MemorySize(),
-		WaitShare: effects.WaitShare, ReplayNeed: effects.ReplayNeed, Messages: effects.Messages, HasConversionStep: effects.HasConversionStep,
+		WaitShare: effects.WaitShare, IsWaitSampled: effects.IsWaitSampled,
+		ReplayNeed: effects.ReplayNeed, Messages: effects.Messages, HasConversionStep: effects.HasConversionStep,
 	}
 	reply.Migrations, reply.SharedPendingCount = i.plans.encodePlan(effects.Migrations)
 	for _, task := range effects.Tasks {
