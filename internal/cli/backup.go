@@ -27,6 +27,8 @@ type backupCommand struct {
 	maxRate   int
 	// restoreTime is the text of --at.
 	restoreTime string
+	// allowsOldFormat is --allow-old-format.
+	allowsOldFormat bool
 }
 
 func newBackupCommands(application app.Application) []*cobra.Command {
@@ -57,6 +59,8 @@ func newRestoreCommand(use, description, overwriteUsage string, run func(*backup
 	c := newBackupCommand(use, description, overwriteUsage, run)
 	c.Flags().BoolVar(&c.abort, "abort", false, "give the rooms that an interrupted run left incomplete their previous content")
 	c.Flags().StringVar(&c.restoreTime, "at", "", "`time` to which a continuous backup is restored, in RFC 3339 or as in \"10m ago\" (default the latest)")
+	c.Flags().BoolVar(&c.allowsOldFormat, "allow-old-format", false,
+		"run before an upgraded cluster has stored format 6, although a force-recover until then can lower task IDs")
 	c.MarkFlagsMutuallyExclusive("abort", "overwrite")
 	return c.Command
 }

@@ -144,8 +144,11 @@ func (c *backupCommand) restoreRooms(file io.Reader, options backup.RestoreOptio
 		return backup.RestoreReport{}, err
 	}
 	defer client.Close()
+	options.AllowsCountedEpochs = c.allowsOldFormat
 	report, err := client.RestoreRooms(c.Context(), file, options)
-	if err != nil {
+	if errors.Is(err, backup.ErrUpgradeInProgress) {
+		err = fmt.Errorf("%w; wait for that, or pass --allow-old-format and accept that a force-recover until then can lower task IDs", err)
+	} else if err != nil {
 		err = fmt.Errorf("stopped after %s: %w; incomplete rooms are unavailable until you repeat the command, or run it with --abort", formatRoomCount(report.RestoredCount), err)
 	}
 	return report, err

@@ -44,6 +44,10 @@ func chooseAbortEpoch(_ protocol.RoomID, current protocol.Epoch, _ *protocol.Roo
 	return current + 1, nil
 }
 
+// ErrUpgradeInProgress refuses a restore below [protocol.Format6], before it has changed anything.
+// A forced recovery at that format cannot pass the task IDs of a restore that it loses.
+var ErrUpgradeInProgress = errors.New("the cluster lacks stored format 6, which starts 10 minutes after the last node is upgraded")
+
 var errFileNeedsUpgrade = errors.New("the file needs stored format 6, which starts 10 minutes after the last node is upgraded")
 
 // maxRestoredCounter keeps a restore from carrying the counter of an epoch into its prefix. The higher counters are for changes of owner.
@@ -71,6 +75,9 @@ func (c *Client) beginRestore(ctx context.Context, options RestoreOptions) (*res
 		return nil, err
 	}
 	if c.status.Load().Format < protocol.Format6 {
+		if !options.AllowsCountedEpochs {
+			return nil, ErrUpgradeInProgress
+		}
 		return c.newRestorer(options, chooseCountedEpoch), nil
 	}
 	clock := c.startEpochClock()

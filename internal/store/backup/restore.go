@@ -30,6 +30,8 @@ type RestoreOptions struct {
 	Source, Target protocol.RoomID
 	// ExcludedRooms, which is sorted, are treated as if the file did not have them.
 	ExcludedRooms []protocol.RoomID
+	// AllowsCountedEpochs permits a restore below [protocol.Format6], which otherwise fails with [ErrUpgradeInProgress].
+	AllowsCountedEpochs bool
 }
 
 func (o RestoreOptions) isSelected(room protocol.RoomID) bool {

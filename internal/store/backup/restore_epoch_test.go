@@ -52,11 +52,11 @@ func TestRestoreAfterAForcedRecoveryThatLostTheSavedEpoch(t *testing.T) {
 	_, err := client.WriteBackup(t.Context(), &file)
 	require.NoError(t, err)
 
-	report, err := client.RestoreRooms(t.Context(), bytes.NewReader(file.Bytes()), RestoreOptions{})
+	report, err := client.RestoreRooms(t.Context(), bytes.NewReader(file.Bytes()), RestoreOptions{AllowsCountedEpochs: true})
 	require.NoError(t, err)
 	require.Equal(t, 1, report.ExistingCount, "the recovery must not count as an earlier restore")
 
-	_, err = client.RestoreRooms(t.Context(), bytes.NewReader(file.Bytes()), RestoreOptions{Overwrite: true})
+	_, err = client.RestoreRooms(t.Context(), bytes.NewReader(file.Bytes()), overwriteAtAnyFormat)
 	require.NoError(t, err)
 	var epoch protocol.Epoch
 	client.runOnLoop(func() { epoch = store.header.Epoch })
@@ -69,18 +69,40 @@ func TestImportUnderAnotherIDDoesNotCopyThePrefixOfTheEpoch(t *testing.T) {
 	part.Epoch = protocol.NewEpoch(3, 500)
 	store := startInterruptibleStore(t)
 	store.client.setFormat(protocol.FormatEpochPrefixes)
-	_, err := store.client.RestoreRooms(t.Context(), bytes.NewReader(encodeFile(t, part)), RestoreOptions{Source: part.Room, Target: restoredRoom})
+	options := RestoreOptions{Source: part.Room, Target: restoredRoom, AllowsCountedEpochs: true}
+	_, err := store.client.RestoreRooms(t.Context(), bytes.NewReader(encodeFile(t, part)), options)
 	require.NoError(t, err)
 	epoch := store.copyRoom().Header.Epoch
 	require.Zero(t, epoch.GetPrefix())
 	require.GreaterOrEqual(t, epoch.Compact(), part.Epoch.Compact()+protocol.RestoreEpochGap, "task IDs rise, and Yjs sees a restore")
 }
 
+var overwriteAtAnyFormat = RestoreOptions{Overwrite: true, AllowsCountedEpochs: true}
+
+// A forced recovery that lost such a restore would lower the room's task IDs.
+func TestRestoreAndImportAreRefusedBelowFormat6(t *testing.T) {
+	file := encodeFile(t, newPart(restoredRoom, 0, false))
+	for _, options := range []RestoreOptions{{Overwrite: true}, {Overwrite: true, Source: restoredRoom, Target: restoredRoom}} {
+		store := startInterruptibleStore(t)
+		store.setValues(map[string][]byte{"key": []byte("previous")})
+		previous := store.copyRoom()
+		store.client.setFormat(protocol.FormatEpochPrefixes)
+		_, err := store.client.RestoreRooms(t.Context(), bytes.NewReader(file), options)
+		require.ErrorIs(t, err, ErrUpgradeInProgress)
+		require.Equal(t, previous, store.copyRoom())
+
+		store.client.setFormat(protocol.Format6)
+		report, err := store.client.RestoreRooms(t.Context(), bytes.NewReader(file), options)
+		require.NoError(t, err)
+		require.Equal(t, 1, report.RestoredCount)
+	}
+}
+
 // restoreEpoch overwrites the room with a backup from savedEpoch, and returns its new epoch.
 func (s interruptibleStore) restoreEpoch(t *testing.T, savedEpoch protocol.Epoch) (protocol.Epoch, error) {
 	part := newPart(restoredRoom, 0, false)
 	part.Epoch = savedEpoch
-	_, err := s.client.RestoreRooms(t.Context(), bytes.NewReader(encodeFile(t, part)), RestoreOptions{Overwrite: true})
+	_, err := s.client.RestoreRooms(t.Context(), bytes.NewReader(encodeFile(t, part)), overwriteAtAnyFormat)
 	return s.copyRoom().Header.Epoch, err
 }
 

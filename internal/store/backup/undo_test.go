@@ -167,7 +167,7 @@ func TestInterruptedRestoresBelowFormat6AddOneGapTogether(t *testing.T) {
 	for _, attemptCount := range []int{3, 1} {
 		for range attemptCount {
 			store.interruptAfter(3)
-			_, err := store.client.RestoreRooms(t.Context(), bytes.NewReader(file), RestoreOptions{Overwrite: true})
+			_, err := store.client.RestoreRooms(t.Context(), bytes.NewReader(file), overwriteAtAnyFormat)
 			require.ErrorIs(t, err, errSuperseded)
 		}
 		store.interruptAfter(math.MaxInt)
@@ -194,7 +194,7 @@ func TestAbortKeepsTheGapsOfEarlierReleases(t *testing.T) {
 		header.Metadata.HostState = wire.Append(nil, &protocol.HostState{AbortEpoch: 3 * protocol.RestoreEpochGap, ExtraAbortedGaps: 2})
 	})
 	store.interruptAfter(3)
-	_, err := store.client.RestoreRooms(t.Context(), bytes.NewReader(file), RestoreOptions{Overwrite: true})
+	_, err := store.client.RestoreRooms(t.Context(), bytes.NewReader(file), overwriteAtAnyFormat)
 	require.ErrorIs(t, err, errSuperseded)
 	store.interruptAfter(-1)
 	_, err = store.client.AbortRestore(t.Context(), bytes.NewReader(file), RestoreOptions{})
