@@ -53,7 +53,11 @@ func newStatusCommand() *cobra.Command {
 
 func writeStatus(w io.Writer, status admin.Status, showsAllShards bool) {
 	if status.Cluster != "" {
-		fmt.Fprintf(w, "Cluster %s, view %d, according to %s.\n", status.Cluster, status.View, status.Controller)
+		fmt.Fprintf(w, "Cluster %s, view %d", status.Cluster, status.View)
+		if status.Format != 0 {
+			fmt.Fprintf(w, ", stored format %d", status.Format)
+		}
+		fmt.Fprintf(w, ", according to %s.\n", status.Controller)
 	}
 	problems := status.ListAllProblems()
 	for _, problem := range problems {

@@ -23,6 +23,10 @@ func TestPageRendersBeforeTheClusterExists(t *testing.T) {
 	require.Contains(t, renderPage(t, admin.Status{}), "No cluster")
 }
 
+func TestPageShowsTheStoredFormat(t *testing.T) {
+	require.Contains(t, renderPage(t, admin.Status{Cluster: "abc", View: 7, Format: 5}), "view 7, stored format 5,")
+}
+
 func TestPageSumsRoomsOfHostsAndEscapesText(t *testing.T) {
 	const markup = `"><img>`
 	html := renderPage(t, admin.Status{
