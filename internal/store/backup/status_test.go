@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -92,9 +93,9 @@ func getBasePath(directory string) string {
 
 func TestBackupStopsIfASegmentDisappears(t *testing.T) {
 	directory := t.TempDir()
-	require.ErrorIs(t, startIdleStore(t).runBackup(t, directory, func() bool {
-		return os.Remove(getBasePath(directory)) != nil
-	}), errDamagedBackup)
+	// Saves and size checks have separate timers, so another save can precede the check.
+	removeBase := sync.OnceValue(func() error { return os.Remove(getBasePath(directory)) })
+	require.ErrorIs(t, startIdleStore(t).runBackup(t, directory, func() bool { return removeBase() != nil }), errDamagedBackup)
 }
 
 func TestBackupStopsAtACorruptSegmentUntilThatIsRepaired(t *testing.T) {
