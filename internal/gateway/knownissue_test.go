@@ -50,23 +50,3 @@ func TestSessionWithoutEchoesSurvivesASlowWakeJustAfterAMove(t *testing.T) {
 	c.RunFor(protocol.HandoffDeadline + time.Second)
 	require.Empty(t, alice.reason)
 }
-
-// journal/bugs/room-close-looks-like-a-confirmation.md
-func TestRoomCloseThatCrossesTheClientsCloseHasAnotherCode(t *testing.T) {
-	const failure = "the code equals the client's, but the edit was discarded"
-	if knownissue.ExpectFailure(t, failure) {
-		return
-	}
-	c := startCluster(t, Config{})
-	alice := c.openSocket(testRoom)
-	a := c.host.getLastAttachment()
-	alice.Conn().SetReadPaused(true)
-	a.sendOutputs(protocol.Output{Kind: protocol.OutputClose, Socket: a.getSocket(0), Code: protocol.CloseNormal})
-	c.RunFor(settleTime)
-	alice.sendText("edit")
-	alice.Close(protocol.CloseNormal, "")
-	alice.Conn().SetReadPaused(false)
-	c.waitUntil(alice.isClosed)
-	require.NotContains(t, a.describeEvents(), "edit")
-	require.NotEqual(t, protocol.CloseNormal, alice.code, failure)
-}

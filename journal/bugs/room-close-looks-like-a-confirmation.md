@@ -57,7 +57,7 @@ The comparison follows the removal of invalid UTF-8, which had also let `fra\xff
 written from the manual of 0.5.0. One that compared the code was told that discarded edits were saved in 30 of 30 trials, and in none under 0.5.0. One that compared its own reason was never confirmed.
 Replacing only an empty reason was rejected too, because a client can compare an empty one. The watch is back, and the echo is exact.
 
-**Still open.** A client that compares only the code cannot tell a crossing close from the echo, as shown above.
+**The limit.** A client that compares only the code cannot tell a crossing close from the echo, as shown above. That is a limit of WebSocket's closing handshake, and the failure model states it.
 
 ## Cost
 
@@ -68,4 +68,4 @@ A room's close of a plain socket under backpressure takes 0.4 to 1 s longer. Wit
 
 `internal/gateway/socket_roomclose_test.go`, `internal/gateway/socket_closewatch_test.go`, `TestApplicationReasonIsNotTakenForAFrameNumber` and `TestEchoConfirmsNoHandledFrameThatFailsInItsReplay`.
 The simulator's probe clients close with 1000 and the reserved reason, and check each echo against the room's record.
-`TestRoomCloseThatCrossesTheClientsCloseHasAnotherCode` is an expected failure.
+`TestRoomCloseThatCrossesTheClientsCloseConfirmsNothing` covers the crossing frames.

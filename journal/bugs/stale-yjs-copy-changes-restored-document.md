@@ -25,14 +25,24 @@ an operation that the document lacks, as any edit of deleted content does. Such 
 The first version also counted the deletion of an ancestor and any restore of the room, and so refused jobs in children that had never existed. Each removal now notes
 the child documents that it really removes, and only that note counts. A deleted document that has new content still needs the vector: runs 1 and 2 are the same there.
 
-**Open.** What remains needs a provider outside a browser, a forgotten deletion, and a connection that ends between its first two messages. The room then has neither a record nor a header
-by which run 1 differs from run 2. Keeping a record of every deleted room for ever would undo pruning and `erase`. A server that kept one could refuse the edit, so this is a known issue and no limit of Yjs. Remnants do not help: a deleted document leaves one only in a shard that has had a forced recovery.
-The two runs have equal messages, so only stored state can separate them, and that must tell each deleted path from each unused one. Its size grows with every deletion:
-a bounded filter fills up and then refuses every job, and `erase` promises to remove exactly that knowledge. So the choice is between this edit, unbounded storage, and the end of clients that only write.
-Such an edit brings no deleted content back.
-
 **Cost.** A client that only writes must send a state vector to a deleted or restored document, from a browser, and for updates that are out of order.
 A wait that ends without a vector can read the document.
 
 **Tests.** `TestStaleEditWithoutStateVectorChangesNothing`, `TestIndependentStaleEditWithoutStateVectorChangesNothing`,
-`TestJobWritesWithoutStateVectorBesideADeletedChild`, `TestEditAfterOfflineEditsWaitsForALateStateVector`, and those in `yjs/writer_test.go`, of which one is the expected failure.
+`TestJobWritesWithoutStateVectorBesideADeletedChild`, `TestEditAfterOfflineEditsWaitsForALateStateVector`, and those in `yjs/writer_test.go`.
+
+## The limit
+
+What remains needs a provider outside a browser, a forgotten deletion, and a connection that ends or stalls between its first two messages. No server can refuse that edit and keep two documented rules:
+
+1. A client outside a browser can write to a document that never existed, without a state vector.
+2. A deleted room is forgotten: pruning frees its storage, and `erase` removes even its ID.
+
+By rule 2, the cluster's state is the same as if the document had never existed. Runs 1 and 2 above then have equal headers, messages and state, so both get the same answer, and by rule 1 it stores the edit.
+The outcome is exactly that of a new client with the same token which makes that edit. Nothing is lost, and no deleted content returns.
+
+| Way out (reasoned, not built) | Breaks |
+|---|---|
+| Always require the vector | Rule 1, and so every job that follows the manual of 0.5.0 |
+| Keep a remnant of every deleted document, as a shard does after a forced recovery | Rule 2. Storage grows with every deletion, and the edit still reaches an erased room. |
+| A filter of bounded size, or one flag per shard | Rule 1, once it has filled up |
