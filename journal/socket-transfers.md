@@ -42,6 +42,10 @@ a cursor twice or out of order. Moves keep that rule today. A transfer breaks it
 For the first case, the old gateway lists the ranks that it has delivered in its last message, and the client passes that list on. For the third, a value that equals the one from an earlier connection is stored but not delivered.
 Without the list, the simulator's fourth seed and the first run of `chaos` both found a repeated cursor.
 
+**Wrong guess: that a gateway needs the list for only 10 s,** after which its stream has caught up or has closed. A [full fleet](fleet-deploy.md#the-third-run) repeated a cursor in 22 rooms, all after its zone cut.
+The cut takes a source's gateway and the room's host at once, so the new owner lacks that value until its client resumes and resends it. A recipient that transferred in between had lost its list by then.
+That cause is inferred from the times, and a test shows the repetition. A gateway now keeps the list until its own table has caught up, for at most 7 minutes.
+
 A departure runs a turn after its close, so a rebind can fall between the two. If the owner changes then, the old gateway requests the departure, and a new gateway that never held the value discards it.
 Failing every transfer that meets a pending departure would be simple, but in a large room with plain sockets a drain causes one in almost every batch. The last message waits for those departures
 instead, normally for one commit, and the transfer fails only if one of them had to be requested.
@@ -113,7 +117,7 @@ The small workload above ran at 10 edits/s for 28 s, with and without its three 
 | 13,900 closes and rejoins | 0.85, 0.96, 1.00 | 1.1 to 1.4 ms |
 
 A session's state in a gateway grew from 40 to 48 bytes, which is the same size class, and a socket that has moved has 48 more. A presence value grew by 16 bytes. These are sizes of types, not measurements of RSS.
-For 10 s after a transfer, a socket also holds the list of its presence values. The store has the relay of each socket that can move, and about 75 bytes more once it has moved.
+For 10 s after a transfer, or longer while its gateway lacks one of them, a socket also holds the list of its presence values. The store has the relay of each socket that can move, and about 75 bytes more once it has moved.
 
 ## Two mistakes that a tester found
 

@@ -80,6 +80,9 @@ func (t *presenceTable) takeValue(source protocol.SocketKey) *protocol.PresenceV
 	}
 	t.entries.Remove(element)
 	delete(t.bySource, source)
+	for _, s := range t.arrivals {
+		delete(s.session.arrival.delivered, source)
+	}
 	return &getPresenceEntry(element).PresenceValue
 }
 

@@ -3,9 +3,11 @@ package gateway
 import (
 	"encoding/base64"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
@@ -26,6 +28,8 @@ const (
 	maxListedValues = 8192
 	// listedValueOverhead approximates the memory of an element of deliveredPresence.
 	listedValueOverhead = 64
+	// maxListAge exceeds the longest grace period, plus the time in which a room learns of a lost connection.
+	maxListAge = 7 * time.Minute
 )
 
 // deliveredValue identifies the last value of one source that a socket was sent.
@@ -103,7 +107,6 @@ func (s *socket) encodeDeliveredPresence() []byte {
 }
 
 // adoptDeliveredPresence takes the result of another gateway's encodeDeliveredPresence, and ignores any other input.
-// It keeps the list for [protocol.StallTimeout], after which a stream has caught up or has closed its sockets.
 func (s *socket) adoptDeliveredPresence(encoded []byte) {
 	var list valueList
 	decoded, err := base64.RawURLEncoding.AppendDecode(nil, encoded[:min(len(encoded), maxListedValues*listedValueOverhead)])
@@ -117,12 +120,33 @@ func (s *socket) adoptDeliveredPresence(encoded []byte) {
 	}
 	size := len(list) * listedValueOverhead
 	w.output.AddBytes(size)
+	s.retainDeliveredPresence(table, size, w.loop.Now())
+}
+
+// retainDeliveredPresence keeps the socket's list, which counts as size bytes, until table has caught up with it. That can take minutes:
+// if a source's gateway fails together with the room's host, the new owner has no value of that source until its client resumes.
+func (s *socket) retainDeliveredPresence(table *presenceTable, size int, switchTime env.Instant) {
+	w, arrived := s.stream.worker, s.session.arrival
 	table.arrivals = append(table.arrivals, s)
 	w.loop.AfterFunc(protocol.StallTimeout, func() {
+		table.arrivals = slicesx.ReleasePrefix(table.arrivals, 1)
+		if !s.hasQueuedClose() && w.loop.Now().Sub(switchTime) < maxListAge && table.isBehind(arrived.delivered) {
+			s.retainDeliveredPresence(table, size, switchTime)
+			return
+		}
 		arrived.delivered = nil
 		w.output.AddBytes(-size)
-		table.arrivals = slicesx.ReleasePrefix(table.arrivals, 1)
 	})
+}
+
+// isBehind reports whether the table lacks a value of delivered, or has only an older one.
+func (t *presenceTable) isBehind(delivered deliveredPresence) bool {
+	for source, value := range delivered {
+		if element := t.bySource[source]; element == nil || getPresenceEntry(element).GetRank() < value.rank {
+			return true
+		}
+	}
+	return false
 }
 
 // reconsiderValue follows a change of entry that the table has not announced, because its payload is the same.

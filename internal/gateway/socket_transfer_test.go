@@ -121,9 +121,7 @@ func TestArrivalSkipsValuesUpToThoseOfItsPreviousGateway(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startTransferCluster(t, protocol.Format6)
 			arrived, a := c.openArrival()
-			previous := &socket{stream: &stream{fanout: fanout{presence: newPresenceTable()}}}
-			previous.stream.presence.setValue(newValue(0, 5, "off"))
-			arrived.sendText("s" + string(previous.encodeDeliveredPresence()))
+			arrived.sendText("s" + encodeDeliveredValues(newValue(0, 5, "off")))
 			for _, value := range test.values {
 				c.RunFor(settleTime)
 				a.link.Send(&protocol.Presence{StreamHeader: a.getHeader(), Values: []protocol.PresenceValue{value}})
@@ -176,4 +174,57 @@ func TestTransferThatTheRoomRefusesIsNotCountedAsACloseByTheRoom(t *testing.T) {
 	c.host.isHolding = false
 	c.expectClose(refused, protocol.CloseTryAgainLater, "transfer refused")
 	assert.Equal(t, map[string]int{"transfer_refused": 1}, countByLabel[string](t, c.gateway.metrics.closes))
+}
+
+// The source's gateway and the room's host were cut off together, so the new owner has no value of the source until that resumes.
+func TestArrivalSkipsAValueThatItsGatewayGetsLongAfterTheSwitch(t *testing.T) {
+	c := startTransferCluster(t, protocol.Format6)
+	arrived, a := c.openArrival()
+	source := protocol.SocketKey{Gateway: 0x99, ID: 2}
+	arrived.sendText("s" + encodeDeliveredValues(protocol.PresenceValue{Source: source, Version: 5, Payload: []byte("old")}))
+	c.RunFor(4 * protocol.StallTimeout)
+	for index, payload := range []string{"old", "new"} {
+		value := protocol.PresenceValue{Source: source, Origin: source, RebindCount: 1, Version: uint64(index + 1), Payload: []byte(payload)}
+		a.link.Send(&protocol.Presence{StreamHeader: a.getHeader(), Values: []protocol.PresenceValue{value}})
+		c.RunFor(settleTime)
+	}
+	assert.Equal(t, []string{"mnew"}, arrived.messages[1:])
+	c.RunFor(protocol.StallTimeout)
+	assert.Empty(t, c.getStream(testRoom).presence.arrivals, "the table has caught up with the list")
+}
+
+func TestListOfDeliveredValuesIsReleased(t *testing.T) {
+	source := protocol.SocketKey{Gateway: 0x99, ID: 2}
+	for name, endList := range map[string]func(*cluster, *client, *attachment){
+		"at its maximum age": func(c *cluster, arrived *client, _ *attachment) {
+			for range maxListAge / protocol.StallTimeout {
+				arrived.sendText("p")
+				c.RunFor(protocol.StallTimeout)
+			}
+		},
+		"if its source closes": func(_ *cluster, _ *client, a *attachment) {
+			a.sendOutputs(protocol.Output{Kind: protocol.OutputClearPresence, Socket: source})
+		},
+		"if its socket closes": func(_ *cluster, arrived *client, _ *attachment) { arrived.sendText("s") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startTransferCluster(t, protocol.Format6)
+			arrived, a := c.openArrival()
+			arrived.sendText("s" + encodeDeliveredValues(protocol.PresenceValue{Source: source, Version: 5}))
+			a.sendPresence(source, 3, "older")
+			c.RunFor(protocol.StallTimeout + settleTime)
+			table := c.getStream(testRoom).presence
+			require.Len(t, table.arrivals, 1)
+			endList(c, arrived, a)
+			c.RunFor(protocol.StallTimeout)
+			assert.Empty(t, table.arrivals)
+		})
+	}
+}
+
+// encodeDeliveredValues returns the last message of a gateway that has delivered value.
+func encodeDeliveredValues(value protocol.PresenceValue) string {
+	previous := &socket{stream: &stream{fanout: fanout{presence: newPresenceTable()}}}
+	previous.stream.presence.setValue(value)
+	return string(previous.encodeDeliveredPresence())
 }
