@@ -64,7 +64,7 @@ func (l *Loop) Dial(address string, handler env.ConnHandler) env.Conn {
 	l.Go(func() {
 		defer cancel()
 		var socket net.Conn
-		if socket, err = new(net.Dialer).DialContext(ctx, "tcp", address); err == nil {
+		if socket, err = (&net.Dialer{Control: useAllLocalPorts}).DialContext(ctx, "tcp", address); err == nil {
 			remote = socket.RemoteAddr().(*net.TCPAddr).AddrPort()
 			fd, err = takeDescriptor(socket.(*net.TCPConn))
 		}
