@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/gateway/deadline"
 	"github.com/mabrook-studio/roomd/internal/protocol/subprotocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
@@ -20,18 +21,32 @@ import (
 // protocol.HandoffDeadline. If the socket's first frame arrives at 100 ms instead, it can wait for its room's wake for 10 s.
 
 // announceEpoch tells the sessions, and the plain sockets with [subprotocol.TraceHeader], that a handoff has ended.
-func (st *stream) announceEpoch() {
+func (st *stream) announceEpoch(now env.Instant) {
+	hasRecipient := false
+	for _, s := range st.sockets.sockets {
+		switch {
+		case s.session != nil || s.tracesEpochs:
+			hasRecipient = true
+		case s.isSubscribed() && !s.hasQueuedClose() && !s.hasUnreadInput && s.backlog == nil:
+			s.endTransit() // No frame can cross a message that is not sent.
+		}
+	}
+	if hasRecipient && st.canPostponeAnnouncement(now) {
+		st.postponeAnnouncement(now)
+		return
+	}
+	st.handoff.IsAnnouncementPostponed = false
+	st.queueEpochMessage()
+}
+
+func (st *stream) queueEpochMessage() {
 	payload := st.encodeEpochMessage()
 	if st.sessionCount > 0 {
 		st.appendBroadcast(broadcast{frame: frame{opcode: websocket.OpText, payload: payload}})
 	}
 	for _, s := range st.sockets.sockets {
-		switch {
-		case s.session != nil || !s.isSubscribed() || s.hasQueuedClose():
-		case s.tracesEpochs:
+		if s.session == nil && s.tracesEpochs && s.isSubscribed() && !s.hasQueuedClose() {
 			s.queueFrame(websocket.OpPong, payload)
-		case !s.hasUnreadInput && s.backlog == nil:
-			s.endTransit() // No frame can cross a message that is not sent.
 		}
 	}
 }

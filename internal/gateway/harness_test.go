@@ -78,6 +78,8 @@ func (c *cluster) checkNothingLeaks() {
 	assert.Zero(c.t, statistics)
 	for _, w := range c.gateway.workers {
 		assert.Zero(c.t, len(w.socketsByID)+len(w.streamsByRoom)+len(w.tickingStreams)+len(w.busyStreams))
+		assert.Zero(c.t, w.parkedStreams, "parked streams")
+		assert.Zero(c.t, w.postponedAnnouncements.Len()+w.closeQueue.entries.Len(), "queued streams")
 		for _, h := range w.hosts {
 			assert.Zero(c.t, h.sentBytes, "link window")
 		}

@@ -20,6 +20,9 @@ func (st *stream) handleOutputs(message *protocol.Outputs) {
 	if watermark > st.watermark {
 		st.handoff.RecordAnswer()
 	}
+	if watermark > st.watermark || len(message.Outputs) > 0 {
+		st.sendPostponedAnnouncement(now)
+	}
 	// No client waits for the output of a close event, so that does not end a handoff for it.
 	isAwaited := !slices.ContainsFunc(message.Outputs, func(output protocol.Output) bool { return output.Kind == protocol.OutputClearPresence })
 	discardedSeq := uint64(0) // of a departure that the stream's sockets must not get

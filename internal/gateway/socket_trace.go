@@ -14,7 +14,7 @@ func (s *socket) answerArrivalQuery(payload []byte, accepted acceptance) {
 		return
 	}
 	if trace, isTrace := subprotocol.DecodeArrivalTrace(payload); isTrace {
-		trace.Epoch, trace.HandoffAge = uint64(st.announcedEpoch), st.worker.loop.Now().Sub(st.handoff.EndTime)
+		trace.Epoch, trace.HandoffAge = uint64(st.announcedEpoch), st.worker.loop.Now().Sub(st.handoff.TransitStart)
 		s.queueFrame(websocket.OpPong, trace.Encode())
 	}
 }

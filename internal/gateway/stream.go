@@ -67,9 +67,12 @@ type stream struct {
 
 	shard       protocol.ShardID // valid while host is set
 	blockedRank blockedRank      // in host.blockedStreams
+	// parkedSocketCount is the stream's part of [parkedStreams.socketCount], and zero unless it is parked.
+	parkedSocketCount int32
 
 	hasUnansweredPermit             bool // the room has answered nothing since a permit that lasted for permitTimeout
 	isTicking, isBusy, isSendQueued bool
+	isCloseQueued                   bool // it is in worker.closeQueue
 	holdsPresence                   bool // relayed values can wait for the stream's next message
 	hasLagChanged                   bool // the host does not have laggingCount
 }
@@ -362,6 +365,7 @@ func (st *stream) removeFromWorker() {
 	st.releasePermit()
 	st.leaveHost()
 	st.state = streamForgotten
+	st.clearParking()
 	delete(st.worker.streamsByRoom, st.room)
 	delete(st.worker.streamsByID, st.id)
 }

@@ -259,6 +259,7 @@ func (st *stream) handleAttached(message *protocol.Attached) {
 	now := st.worker.loop.Now()
 	st.worker.releaseIdleAttaches(1)
 	st.state = streamAttached
+	st.startTicking() // It may be parked.
 	st.failureCount = 0
 	st.refusingHosts = nil
 	st.handoff.RecordAttachment(message.ReplaySeq)
@@ -282,7 +283,7 @@ func (st *stream) endHandoffIfReplayed(now env.Instant) {
 	}
 	if st.epoch > st.announcedEpoch {
 		st.announcedEpoch = st.epoch
-		st.announceEpoch()
+		st.announceEpoch(now)
 	}
 	if st.isPauseMeasured {
 		st.worker.gateway.metrics.deliveryPause.Observe(now.Sub(st.pauseStart).Seconds())

@@ -9,14 +9,20 @@ import (
 // A stream has no timer of its own. One that waits for an owner, a budget or a near deadline
 // is ticking, and is checked every tickInterval. One that only has edits in progress is busy:
 // its stall timeout and its acknowledgment are checked every sweepInterval. An idle one is not visited.
+// Neither is one of the [parkedStreams].
 
 func (st *stream) startTicking() {
 	if w := st.worker; !st.isTicking {
-		if len(w.tickingStreams) == 0 {
+		if !w.needsTicks() {
 			w.scheduleTick()
 		}
+		st.clearParking()
 		st.isTicking, w.tickingStreams = true, append(w.tickingStreams, st)
 	}
+}
+
+func (w *worker) needsTicks() bool {
+	return len(w.tickingStreams) > 0 || len(w.parkedStreams.streams) > 0
 }
 
 func (w *worker) scheduleTick() {
@@ -37,7 +43,7 @@ func (st *stream) needsTicks(now env.Instant) bool {
 	hasInput := (len(st.pausedSockets) > 0 || st.sentCount < len(st.events)) && !st.windowShare.IsWaiting()
 	isWaiting := st.presence.isRoundPending() || hasInput ||
 		st.acks.isDue(now.Add(presenceAckDelay)) || st.mayExpireBy(now.Add(sweepInterval))
-	return st.state != streamForgotten && st.state != streamAwaitingPermit && (!isServed || isWaiting)
+	return st.state != streamForgotten && st.state != streamAwaitingPermit && (!isServed && !st.isCloseQueued || isWaiting)
 }
 
 func (w *worker) tickStreams() {
@@ -45,21 +51,22 @@ func (w *worker) tickStreams() {
 	w.suspension.RecordTimer(now)
 	w.closeSlack.RecordTickDelay(now.Sub(w.nextTickTime), now)
 	w.updateCloseSlack(now)
+	w.unparkDueStreams(now)
 	for _, st := range w.tickingStreams {
 		st.handleTick(now)
 	}
 	w.tickingStreams = slices.DeleteFunc(w.tickingStreams, func(st *stream) bool {
-		st.isTicking = st.needsTicks(now)
+		st.isTicking = st.needsTicks(now) && !st.tryPark(now)
 		return !st.isTicking
 	})
-	if len(w.tickingStreams) > 0 {
+	if w.needsTicks() {
 		w.scheduleTick()
 	}
 }
 
-// updateCloseSlack counts the sockets whose handoff deadline is near. Their streams are all ticking.
+// updateCloseSlack counts the sockets whose handoff deadline is near. Their streams are all ticking or parked.
 func (w *worker) updateCloseSlack(now env.Instant) {
-	socketCount := 0
+	socketCount := w.parkedStreams.socketCount
 	for _, st := range w.tickingStreams {
 		socketCount += st.countWaitingSockets()
 	}

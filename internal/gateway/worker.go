@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/gammazero/deque"
+
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/gateway/budget"
@@ -69,7 +71,9 @@ type worker struct {
 	tickingStreams, busyStreams []*stream // see stream_ticks.go
 	ticker, sweepTimer          env.Timer
 	nextTickTime                env.Instant
+	parkedStreams               parkedStreams
 	attachQueue                 attachQueue
+	postponedAnnouncements      deque.Deque[postponedAnnouncement]
 	attachJob                   *env.BatchJob
 	scheduler                   *pacing.Scheduler
 	delayEstimator              *pacing.DelayEstimator
@@ -79,6 +83,7 @@ type worker struct {
 	compressor *compression.Compressor
 	inflations inflationQueue
 
+	closeQueue  closeQueue
 	closeSlack  deadline.CloseSlack
 	suspension  deadline.SuspensionDetector
 	deadlineLog deadlineLog
@@ -117,6 +122,7 @@ func newWorker(g *Gateway, loop env.Loop, workerCount int) *worker {
 	w.permits = newPermitIssuer(w)
 	w.compressor = compression.NewCompressor(loop, w.output.Limit/compressionCacheDivisor)
 	w.attachJob = env.NewBatchJob(loop, w.attachQueuedStreams)
+	w.closeQueue.job = env.NewBatchJob(loop, w.closeQueuedStreams)
 	w.statistics.Store(new(workerStatistics))
 	return w
 }
@@ -202,6 +208,7 @@ func (w *worker) sweepSockets() {
 	w.checkConfirmations(now)
 	w.checkBusyStreams(now)
 	w.releaseIdleAttaches(expiredIdleAttaches)
+	w.sendDueAnnouncements(now)
 	w.permits.expirePermits(now)
 	w.checkDownloads(now)
 	w.checkResponses(now)

@@ -49,6 +49,8 @@ type HandoffTracker struct {
 	Phase handoffPhase
 	// IsAwaitingAnswer is set from the loss of an owner until a host answers one of the stream's events.
 	IsAwaitingAnswer bool
+	// IsAnnouncementPostponed says that the clients have not been sent the epoch message of a handoff that has ended.
+	IsAnnouncementPostponed bool
 	// ConfirmedTime is the last time at which the stream is known to have had an owner.
 	// It is valid in the states OwnerUnconfirmed and OwnerMissing.
 	ConfirmedTime env.Instant
@@ -56,6 +58,8 @@ type HandoffTracker struct {
 	replaySeq uint64
 	// EndTime is when the last handoff ended. It is valid in the phase HandoffEnded.
 	EndTime env.Instant
+	// TransitStart is EndTime, or the later time at which a postponed epoch message was sent.
+	TransitStart env.Instant
 }
 
 // IsDeadlineRunning reports whether all clients of the stream close unless it gets a confirmed owner.
@@ -128,16 +132,22 @@ func (t *HandoffTracker) RecordDelivery(outputSeq uint64, now env.Instant) bool 
 	t.State = OwnerConfirmed
 	if t.Phase == HandoffInProgress {
 		t.Phase = HandoffEnded
-		t.EndTime = now
+		t.EndTime, t.TransitStart = now, now
 	}
 	return true
+}
+
+// RecordLateAnnouncement notes that the postponed epoch message is sent now.
+func (t *HandoffTracker) RecordLateAnnouncement(now env.Instant) {
+	t.IsAnnouncementPostponed, t.TransitStart = false, now
 }
 
 // OverlapsHandoff reports whether a handoff delays an event that was accepted at acceptTime, and whose
 // socket last received output at outputTime. Output after the replay shows that delivery has resumed.
 func (t *HandoffTracker) OverlapsHandoff(acceptTime, outputTime env.Instant) bool {
 	if t.Phase == HandoffEnded {
-		return acceptTime <= t.EndTime.Add(transitAllowance) && outputTime <= t.EndTime
+		isInTransit := t.IsAnnouncementPostponed || acceptTime <= t.TransitStart.Add(transitAllowance)
+		return isInTransit && outputTime <= t.EndTime
 	}
 	return t.Phase == HandoffInProgress
 }
