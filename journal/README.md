@@ -64,6 +64,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [Recovering from an overload of the hosts](overload-recovery.md)
 - [A cluster that is short of CPU everywhere](cpu-shortage.md)
 - [Waits that no clock counted](unread-input.md)
+- [A takeover on starved cores](starved-takeover.md)
 - [A host's memory limit](host-memory.md)
 
 ## Failures

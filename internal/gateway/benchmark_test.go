@@ -32,7 +32,7 @@ func addIdleRooms(w *worker, roomCount, socketCount int) {
 		st := w.openStream(protocol.RoomID(fmt.Sprint("board/", index%roomCount)))
 		st.state, st.previousOwner = streamAttached, 1
 		st.addSocket(conn, &protocol.Request{}).subscribeToBroadcasts()
-		st.advanceWatermark(st.watermark + 1)
+		st.advanceWatermark(st.watermark+1, st.worker.loop.Now())
 		w.attachQueuedStreams()
 		flushRoom(st)
 		w.tickStreams()

@@ -46,8 +46,8 @@ func (d *download) prefetchIfQuery(seq uint64) {
 }
 
 // recordAnswer notes that the owner has handled the socket's frame event, whose number is seq. Its outputs are queued.
-func (s *socket) recordAnswer(event *retainedEvent, seq uint64) {
-	s.acknowledgeFrames(event.frameNumber)
+func (s *socket) recordAnswer(event *retainedEvent, seq uint64, now env.Instant) {
+	s.acknowledgeFrames(event.frameNumber, now)
 	d := s.download
 	if !d.hasRepeatableQueries() || seq < d.queries.firstSeq {
 		return

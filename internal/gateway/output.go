@@ -69,7 +69,7 @@ func (st *stream) handleOutputs(message *protocol.Outputs) {
 	if watermark >= st.finalSeq {
 		st.finalSeq = 0 // a host that ends the stream sends no such watermark
 	}
-	st.advanceWatermark(watermark)
+	st.advanceWatermark(watermark, now)
 }
 
 // recordOutputTime notes that delivery to the recipients of output has not paused. Broadcasts of

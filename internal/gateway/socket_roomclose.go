@@ -36,7 +36,7 @@ func (s *socket) applyClose(output *protocol.Output) {
 		s.queueClose(closePayloadLost)
 		return
 	}
-	s.acknowledgeFrames(output.FrameCount)
+	s.acknowledgeFrames(output.FrameCount, s.stream.worker.loop.Now())
 	if output.Code == protocol.CloseRebound {
 		s.queueLastMessage()
 		return

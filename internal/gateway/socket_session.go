@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/subprotocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
@@ -90,11 +91,11 @@ func (s *socket) queueWelcome(accept *protocol.Output) {
 // acknowledgeFrames queues an acknowledgment behind all the output of the frames up to
 // number. Once the room has closed the socket, the watermark also passes frames that
 // the room discarded, so none is acknowledged any more.
-func (s *socket) acknowledgeFrames(number uint64) {
+func (s *socket) acknowledgeFrames(number uint64, now env.Instant) {
 	if s.session == nil || s.hasQueuedClose() || !s.isSubscribed() || number == 0 {
 		return
 	}
-	s.replyTime = s.stream.worker.loop.Now()
+	s.replyTime = now
 	if last := s.lastUnicast; last != nil && last.ackNumber != 0 && last.logIndex == s.stream.log.GetEndIndex() {
 		last.ackNumber = number
 	} else {

@@ -165,17 +165,18 @@ func (st *stream) discountEvent(event *retainedEvent) {
 	}
 }
 
-// advanceWatermark releases the events up to watermark, whose outputs are already queued.
-func (st *stream) advanceWatermark(watermark uint64) {
+// advanceWatermark releases the events up to watermark, whose outputs are already queued. now must be the time that was
+// recorded for those outputs. With a later one, the acknowledgments of a replay would count as output that follows its handoff.
+func (st *stream) advanceWatermark(watermark uint64, now env.Instant) {
 	if watermark <= st.watermark {
 		return
 	}
 	count := int(min(watermark-st.watermark, uint64(len(st.events))))
-	committed, now := st.events[:count], st.worker.loop.Now()
+	committed := st.events[:count]
 	for index := range committed {
 		event := &committed[index]
 		if event.Kind == protocol.EventFrame {
-			event.socket.recordAnswer(event, st.watermark+uint64(index)+1)
+			event.socket.recordAnswer(event, st.watermark+uint64(index)+1, now)
 		}
 		if event.Kind == protocol.EventOpen {
 			st.completePermit()

@@ -35,7 +35,7 @@ func (st *stream) handleEnd(message *protocol.Detach) {
 	watermark := message.Watermark
 	if st.finalSeq != 0 && watermark == st.finalSeq && !st.isEnding {
 		st.handledFrames = nil
-		if st.advanceWatermark(watermark); st.hasClients() || len(st.events) > 0 {
+		if st.advanceWatermark(watermark, st.worker.loop.Now()); st.hasClients() || len(st.events) > 0 {
 			st.renewID()
 			return
 		}
