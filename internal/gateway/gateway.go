@@ -52,6 +52,7 @@ type Gateway struct {
 	// Shared by the workers.
 	isReplaced       atomic.Bool   // since Retire
 	lastID           atomic.Uint64 // of streams and sockets
+	lastLinkID       atomic.Uint64 // of mirrored links and their carriers
 	connectionCount  atomic.Int64
 	keepAliveCount   atomic.Int64 // HTTP connections that wait for their next request
 	subjects         subjectLimiter

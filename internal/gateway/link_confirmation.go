@@ -94,8 +94,19 @@ func (h *hostLink) getConfirmedTime() env.Instant {
 }
 
 func (h *hostLink) sendClockSample(now env.Instant) {
-	if h.confirmation.takeSample(now) {
+	c := &h.confirmation
+	// Further samples would only wait for the handshake, and use up the short intervals.
+	if (c.sampleInterval == 0 || h.isEstablished()) && c.takeSample(now) {
 		h.link.Send(&protocol.ClockSample{Time: int64(now)})
+	}
+}
+
+// prepareFirstStream precedes the Attach of a link without streams. The host answers that with a
+// confirmation, which would be as old as a slow handshake if the host had only the sample of the dial.
+func (h *hostLink) prepareFirstStream(now env.Instant) {
+	h.confirmation.recordFirstStream(now)
+	if !h.confirmation.hasConfirmation {
+		h.link.SendLazily(&protocol.ClockSample{Time: int64(now)})
 	}
 }
 

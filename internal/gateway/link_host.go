@@ -38,8 +38,12 @@ type hostLink struct {
 
 	confirmation confirmationTracker
 	permitPeer   admission.Peer
+	mirror       linkMirror
 	// writeIntervals is the last request on link.
 	writeIntervals protocol.WriteIntervals
+
+	// isDeparting is set during the grace period of a host that has left the view.
+	isDeparting bool
 
 	failureCount int32       // links that failed since one was established
 	failureStart env.Instant // when the first of them failed
@@ -116,7 +120,7 @@ func (h *hostLink) isNeededAndUnreachable(now env.Instant) bool {
 
 func (h *hostLink) addStream(st *stream) {
 	if len(h.streams) == 0 {
-		h.confirmation.recordFirstStream(h.worker.loop.Now())
+		h.prepareFirstStream(h.worker.loop.Now())
 	}
 	st.host, st.hostIndex = h, len(h.streams)
 	st.shard = st.room.Shard(max(h.worker.view.DataShardCount(), 1))
@@ -173,7 +177,7 @@ func (h *hostLink) closeLink() {
 		h.link.Close()
 	}
 	h.link, h.confirmation = nil, confirmationTracker{}
-	h.writeIntervals = protocol.WriteIntervals{}
+	h.writeIntervals, h.mirror = protocol.WriteIntervals{}, linkMirror{}
 	h.sendQueue.Clear()
 	h.blockedStreams = blockedStreams{}
 	h.transfers = nil

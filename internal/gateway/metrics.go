@@ -34,7 +34,7 @@ type workerStatistics struct {
 	inputBytes, reassemblyBytes, outputBytes int
 	largeMessageBytes                        int
 	permitLimit, waitingJoinCount            int
-	byteRate                                 int
+	byteRate, mirroredLinkCount              int
 	clientDelay                              time.Duration
 	hosts                                    hostEvidence
 }
@@ -57,6 +57,7 @@ func newMetrics(registerer prometheus.Registerer, g *Gateway) *metrics {
 	addGauge("sockets", "Open WebSockets.", func(s workerStatistics) int { return s.socketCount })
 	addGauge("rooms", "Rooms with a stream.", func(s workerStatistics) int { return s.roomCount })
 	addGauge("host_links", "Open links to hosts.", func(s workerStatistics) int { return s.linkCount })
+	addGauge("mirrored_links", "Links to hosts whose bytes also pass through other hosts.", func(s workerStatistics) int { return s.mirroredLinkCount })
 	addGauge("input_bytes", "Input that has not committed.", func(s workerStatistics) int { return s.inputBytes })
 	addGauge("reassembly_bytes", "Memory reserved for partially received messages.", func(s workerStatistics) int { return s.reassemblyBytes })
 	addGauge("large_message_bytes", "Memory reserved for messages above the frame size limit.", func(s workerStatistics) int { return s.largeMessageBytes })
@@ -106,7 +107,7 @@ func (w *worker) publishStatistics() {
 		socketCount: w.sockets.Len(), roomCount: len(w.streamsByID), linkCount: w.endpoint.LinkCount(),
 		inputBytes: w.input.Used, reassemblyBytes: w.reassembly.Used, largeMessageBytes: w.largeMessages.Used, outputBytes: w.output.Used,
 		permitLimit: w.permits.getLimit(), waitingJoinCount: w.permits.queue.CountWaitingAt(admission.Join),
-		byteRate: w.overload.GetByteRate(), clientDelay: w.overload.GetClientDelay(),
+		byteRate: w.overload.GetByteRate(), clientDelay: w.overload.GetClientDelay(), mirroredLinkCount: w.mirroredLinkCount,
 	}
 	statistics.hosts = w.collectHostEvidence(w.loop.Now())
 	if previous := w.statistics.Swap(statistics); !slices.Equal(previous.hosts.lagging, statistics.hosts.lagging) {
@@ -126,6 +127,7 @@ func (g *Gateway) sumStatistics() (sum workerStatistics) {
 		sum.outputBytes += statistics.outputBytes
 		sum.permitLimit += statistics.permitLimit
 		sum.waitingJoinCount += statistics.waitingJoinCount
+		sum.mirroredLinkCount += statistics.mirroredLinkCount
 		sum.byteRate += statistics.byteRate
 		sum.clientDelay = max(sum.clientDelay, statistics.clientDelay)
 		sum.hosts.addEvidence(statistics.hosts)

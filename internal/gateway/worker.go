@@ -16,6 +16,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/gateway/overload"
 	"github.com/mabrook-studio/roomd/internal/gateway/pacing"
 	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/link/mirror"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
@@ -53,6 +54,9 @@ type worker struct {
 	blobLinks     map[protocol.Incarnation]*blobLink
 	downloads     []*download // including those that have ended since the last sweep
 	permits       *permitIssuer
+
+	mirrors           *mirror.Carriers
+	mirroredLinkCount int
 
 	input, reassembly, largeMessages, output budget.Budget
 	// uploadingSockets have had a reservation since the last sweep.
@@ -130,6 +134,7 @@ func newWorker(g *Gateway, loop env.Loop, workerCount int) *worker {
 func (w *worker) startEndpointAndTimers(identity protocol.Identity) {
 	w.incarnation = identity.Incarnation
 	w.endpoint = link.NewEndpoint(w.loop, identity, w.config.LinkTLS, w.config.Logger)
+	w.mirrors = mirror.NewCarriers(w.endpoint, &w.gateway.lastLinkID, w.findMirrorEnd)
 	w.delayEstimator = pacing.NewDelayEstimator(w.loop)
 	w.scheduler = pacing.NewScheduler(w.loop, w.delayEstimator, w.config.FanoutDelay)
 	w.rotation = pacing.NewRotation(w.loop, w.overload.GetSpectatorInterval, (*socket).visitForRotation)
@@ -153,6 +158,7 @@ func (w *worker) setView(view *membership.View) {
 		return
 	}
 	w.retainRoomTypes()
+	previous := w.view
 	w.view = view
 	machineLoopCount := countMachineGateways(view, self) * len(w.gateway.workers)
 	w.permits.shareMachine(machineLoopCount, getPermitScale(view, self))
@@ -161,11 +167,7 @@ func (w *worker) setView(view *membership.View) {
 	w.planPredials()
 	w.markRemovedBlobHosts()
 	w.checkDownloads(w.loop.Now())
-	for _, incarnation := range slices.Sorted(maps.Keys(w.hosts)) {
-		if view.FindByIncarnation(incarnation) == nil {
-			w.removeHostLink(w.hosts[incarnation])
-		}
-	}
+	w.removeUnlistedHosts(previous)
 	for _, st := range w.tickingStreams {
 		if st.state == streamDetached {
 			st.redirectAddress = "" // the view may have removed that host
@@ -216,6 +218,7 @@ func (w *worker) sweepSockets() {
 	w.sweepBlobLinks()
 	w.compressor.ExpireSegments()
 	w.updateOverload(now)
+	w.updateMirrors(now)
 	w.logDeadlineCloses(now)
 	w.publishStatistics()
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/host/turnqueue"
 	"github.com/mabrook-studio/roomd/internal/host/workqueue"
 	"github.com/mabrook-studio/roomd/internal/link"
+	"github.com/mabrook-studio/roomd/internal/link/mirror"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
 	"github.com/mabrook-studio/roomd/internal/store/storeclient"
@@ -64,6 +65,7 @@ type Host struct {
 	spillBytes      int
 
 	gatewayLinks slicesx.OrderedSet[*gatewayLink]
+	mirrors      *mirror.Host
 	// gatewayViews maps each gateway that a room refers to, to a view that lists it.
 	gatewayViews map[protocol.Incarnation]protocol.ViewVersion
 	tombstones   tombstoneTable
@@ -133,6 +135,7 @@ func Start(loop env.Loop, config Config) (*Host, error) {
 	identity := protocol.Identity{Node: config.ID, Role: protocol.RoleHost, Incarnation: protocol.NewIncarnation(loop.Rand())}
 	h.bulkFlushes.job = env.NewBatchJob(loop, h.bulkFlushes.flushStreams)
 	h.endpoint = link.NewEndpoint(loop, identity, config.LinkTLS, config.Logger)
+	h.mirrors = mirror.NewHost(h.endpoint)
 	listener, err := h.endpoint.Listen(config.ListenAddress, h.acceptLink)
 	if err != nil {
 		h.endpoint.Close()
@@ -222,6 +225,7 @@ func (h *Host) handleTick() {
 	h.checkClockStep()
 	h.resumeViewWaiters()
 	h.checkContact()
+	h.mirrors.ExpireState()
 	h.checkHungCode(h.executors.CountAbandonedTurns())
 	h.executors.CheckTimeouts(tickInterval)
 	h.work.ExpireStalledWork()

@@ -60,6 +60,8 @@ func (s *sourceLink) OnMessage(l *link.Link, message protocol.Message) {
 		} else {
 			h.activateInBackground(message.Room, 0)
 		}
+	case *protocol.MirrorSegment:
+		h.mirrors.DeliverSegment(l, message)
 	case *protocol.MessageDelivery:
 		h.receiveDelivery(message, l)
 	case *protocol.HandoffAbort:

@@ -15,18 +15,26 @@ const maxOutputWait = protocol.StallTimeout - protocol.HandoffDeadline
 // transferReplyTimeout is how long the streams of a room stay attached while its transfer has no reply.
 const transferReplyTimeout = 200 * time.Millisecond
 
-// remoteClock converts instants to lower bounds on a peer's clock. It uses the less
-// delayed of the last two samples. Older ones would accumulate the drift between the clocks.
+// clockPeriod is long enough that a queue of some seconds does not delay all samples of two periods.
+const clockPeriod = 16 * time.Second
+
+// remoteClock converts instants to lower bounds on a peer's clock. It uses the least delayed sample
+// of the current and the previous clockPeriod. Older ones would accumulate the drift between the clocks.
 type remoteClock struct {
-	offsets    [2]env.Instant
-	hasSamples bool
+	offsets     [2]env.Instant
+	periodStart env.Instant
+	hasSamples  bool
 }
 
 func (c *remoteClock) addSample(remoteTime, now env.Instant) {
-	if !c.hasSamples {
-		c.offsets[1], c.hasSamples = remoteTime-now, true
+	switch offset := remoteTime - now; {
+	case !c.hasSamples:
+		*c = remoteClock{offsets: [...]env.Instant{offset, offset}, periodStart: now, hasSamples: true}
+	case now.Sub(c.periodStart) >= clockPeriod:
+		c.offsets, c.periodStart = [...]env.Instant{c.offsets[1], offset}, now
+	default:
+		c.offsets[1] = max(c.offsets[1], offset)
 	}
-	c.offsets = [...]env.Instant{c.offsets[1], remoteTime - now}
 }
 
 func (c *remoteClock) convertTime(local env.Instant) env.Instant {

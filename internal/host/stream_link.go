@@ -79,6 +79,12 @@ func (g *gatewayLink) OnMessage(_ *link.Link, message protocol.Message) {
 		g.host.agent.AddRecoveries(message.Recoveries)
 	case *protocol.WriteIntervals:
 		g.handleWriteIntervals(message)
+	case *protocol.MirrorOffer:
+		g.host.mirrors.AcceptOffer(g.Link, message)
+	case *protocol.MirrorSegment:
+		if view := g.host.agent.View(); view != nil {
+			g.host.mirrors.ForwardToHost(g.Link, message, view.FindByIncarnation(message.Host))
+		}
 	case *protocol.ClockSample:
 		g.clock.addSample(env.Instant(message.Time), g.host.loop.Now())
 	}

@@ -35,6 +35,8 @@ type Decoder struct {
 	codec   wire.Codec
 	// messageCount includes the messages of unknown types.
 	messageCount uint64
+	// helloSize is that of the first message, with its header.
+	helloSize uint64
 	// reusesBuffer makes messages valid only until the next call of Feed, which then
 	// allocates no buffer, even for a message that spans calls.
 	reusesBuffer bool
@@ -70,7 +72,9 @@ func (d *Decoder) Feed(data []byte, deliver func(protocol.Message) bool) error {
 		}
 		body := data[headerSize : headerSize+size]
 		data = data[headerSize+size:]
-		d.messageCount++
+		if d.messageCount++; d.messageCount == 1 {
+			d.helloSize = uint64(headerSize + size)
+		}
 		if message == nil {
 			continue
 		}

@@ -94,7 +94,7 @@ func (l *Link) answerHello(hello *protocol.Hello) {
 		return
 	}
 	if l.setHandler(l.accept(l)); l.handler == nil {
-		l.output = l.output[:0] // the refusal replaces the Hello
+		l.output, l.copies = l.output[:0], copyState{} // the refusal replaces the Hello
 		l.refuseHandshake(fmt.Errorf("%s %q does not accept this link from %s %q",
 			l.endpoint.identity.Role, l.endpoint.identity.Node, l.peer.Role, l.peer.Node))
 	}

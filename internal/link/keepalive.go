@@ -75,6 +75,7 @@ func (l *Link) sendKeepalive() {
 func (l *Link) WriteKeepalive() env.Conn {
 	l.sendKeepalive()
 	l.flushOutput()
+	l.writeDeferredOutput()
 	return l.transport
 }
 
@@ -106,6 +107,7 @@ func (l *Link) tickKeepalive() {
 	l.recentInputSize = min(l.recentInputSize/2, busyInputSize)
 	l.ticksSinceSend++
 	l.scheduleProbe()
+	l.tickDeferredOutput()
 	switch {
 	case l.hasTimedOut():
 		l.Fail(ErrKeepaliveTimeout)

@@ -98,6 +98,7 @@ type Link struct {
 	lazyTicks      int // since output that waits for a flush was sent
 
 	coalescing coalescing
+	copies     copyState
 
 	isRelaxed, isPeerRelaxed bool
 
@@ -186,6 +187,9 @@ func (l *Link) Flush() { l.scheduleFlush() }
 func (l *Link) appendMessage(message protocol.Message) {
 	l.output = l.endpoint.appendMessage(l.output, message)
 	l.receipts.sentCount++
+	if l.copies.sentHelloSize == 0 {
+		l.copies.sentHelloSize = uint64(len(l.output))
+	}
 }
 
 // Close sends the pending messages and closes the link. The handler gets no further calls.
@@ -193,6 +197,7 @@ func (l *Link) Close() {
 	l.handler = nil
 	if !l.IsClosed() {
 		l.flushOutput()
+		l.writeDeferredOutput()
 		l.removeFromEndpoint()
 		l.conn.Close()
 	}
@@ -264,7 +269,7 @@ func (l *Link) flushOutput() {
 	if l.isProbeDue {
 		l.appendProbe()
 	}
-	l.conn.Write(l.output)
+	l.writeOutput(l.output)
 	l.endpoint.writtenBytes += uint64(len(l.output))
 	l.receipts.recordWrite(l.endpoint.loop.Now())
 	l.coalescing.recordFlush(l.endpoint.loop.Now())
@@ -313,7 +318,10 @@ func (l connHandler) OnClose(err error) {
 	}
 }
 
-func (l connHandler) OnData(data []byte) {
+func (l connHandler) OnData(data []byte) { l.decodeInput(l.copies.skipCopiedInput(data)) }
+
+func (l *Link) decodeInput(data []byte) {
+	l.copies.decodedCount += uint64(len(data))
 	l.lastReceived, l.ticksSinceReceive, l.replyDueTicks, l.replyDueTime = l.endpoint.loop.Now(), 0, math.MaxInt, 0
 	l.recentInputSize += len(data)
 	var relayRequest *protocol.Hello
@@ -326,12 +334,12 @@ func (l connHandler) OnData(data []byte) {
 			l.handleProbe(probe)
 		} else {
 			l.endpoint.loop.CountMessage()
-			l.handler.OnMessage(l.Link, message)
+			l.handler.OnMessage(l, message)
 		}
 		return !l.IsClosed() && relayRequest == nil
 	})
 	if relayRequest != nil {
-		l.endpoint.startRelay(l.Link, relayRequest)
+		l.endpoint.startRelay(l, relayRequest)
 	}
 	if err != nil && l.IsEstablished() {
 		l.endpoint.logMalformedMessage(l.peer, err)

@@ -170,6 +170,9 @@ func (p *Policy) GetDelay() time.Duration { return p.delay }
 // HasQueue reports whether the loop's latest delay would slow its spectators. Unlike the level, it has no hold, and omits their lag.
 func (p *Policy) HasQueue() bool { return findLevel(p.queueDelay) >= LevelSlowSpectators }
 
+// HasLongQueue is like [Policy.HasQueue] for the delay that limits the output.
+func (p *Policy) HasLongQueue() bool { return findLevel(p.queueDelay) >= LevelLimitOutput }
+
 // IsMachineCongested reports whether the writes to both clients and hosts have recently waited in a long queue.
 func (p *Policy) IsMachineCongested(now env.Instant) bool { return now < p.congestionEndTime }
 

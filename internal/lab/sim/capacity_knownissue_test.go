@@ -24,7 +24,7 @@ func TestZoneHealOverSlowerHostInterfacesClosesNoOtherSocket(t *testing.T) {
 func TestGatewayMachineWithThreeTenthsOfItsPacketRateKeepsItsSockets(t *testing.T) {
 	t.Parallel()
 	skipLargeScenario(t)
-	if knownissue.ExpectFailure(t, `closes: [1-9]`) {
+	if knownissue.ExpectIntermittentFailure(t, `closes: [1-9]`) {
 		return
 	}
 	checkLimitedPacketRate(t, 30)

@@ -112,3 +112,33 @@ func TestBroadcastsThatWaitForKeepalivesSurviveMovesAndACrashInTime(t *testing.T
 		c.world.RunFor(10 * time.Second)
 	})
 }
+
+// stallRoutes blocks one direction of each of the gateway's routes to hosts for 2 to 3.5 s at a time, and for share of duration in all.
+// The hosts meanwhile restart at the pace of the fleet's deploy.
+func stallRoutes(c *countedCluster, gateway *machine, share float64, duration time.Duration) {
+	const minStall, maxStall, restartInterval = 2 * time.Second, 3500 * time.Millisecond, 3 * time.Second
+	hosts, random := c.cluster.listMachines(protocol.RoleHost), newRandom(*FirstSeed)
+	for range int(share * float64(len(hosts)) * float64(duration) / float64((minStall+maxStall)/2)) {
+		from, to := gateway.name, hosts[random.IntN(len(hosts))].name
+		if random.IntN(2) == 0 {
+			from, to = to, from
+		}
+		start := time.Duration(random.Int64N(int64(duration)))
+		c.world.AfterFunc(start, func() { c.world.Network.SetBlocked(from, to, true) })
+		c.world.AfterFunc(start+minStall+time.Duration(random.Int64N(int64(maxStall-minStall))), func() { c.world.Network.SetBlocked(from, to, false) })
+	}
+	for index := range int(duration / restartInterval) {
+		c.world.AfterFunc(time.Duration(index)*restartInterval, hosts[index].restartGracefully)
+	}
+	c.world.RunFor(duration)
+}
+
+func TestStalledRoutesOfADegradedGatewayCloseNoSocketInADeploy(t *testing.T) {
+	runSparseGatewayScenario(t, 27*time.Second, func(c *countedCluster, gateway *machine) {
+		addRoundTrip(100*time.Millisecond)(c, gateway.physicalName)
+		c.world.RunFor(4 * time.Second)
+		addRoundTrip(600*time.Millisecond)(c, gateway.physicalName)
+		c.world.RunFor(2 * time.Second)
+		stallRoutes(c, gateway, 0.1, 21*time.Second)
+	})
+}
