@@ -53,6 +53,8 @@ type Policy struct {
 	spectatorInterval time.Duration
 	refusesJoins      bool
 	congestionEndTime env.Instant
+	// delayEndTime is when the last measured delay stops justifying transfers.
+	delayEndTime env.Instant
 
 	signals Signals
 	// recentDelays has the higher delay of each of the latest signals, newest first.
@@ -96,7 +98,7 @@ func (p *Policy) Update(now env.Instant, signals Signals) {
 	if p.level < LevelLimitOutput {
 		p.limiter.removeLimit()
 	}
-	p.transfers.refill(p.limiter.rate)
+	p.refillTransfers(now)
 	p.maxLag = Lag{}
 }
 

@@ -6,7 +6,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 )
 
-// fullShortageDelay lets a shortage reach LevelTransferSessions, because transfers help only if they precede the queue.
+// fullShortageDelay lets a shortage reach LevelTransferSessions, because transfers help only if they precede a long queue.
 const fullShortageDelay = 300 * time.Millisecond
 
 // RecordCPUShortage takes [env.Loop.GetCPUShortage] before each update, and raises the level as the queue that it predicts would.

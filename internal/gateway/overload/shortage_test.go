@@ -2,6 +2,7 @@ package overload
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 )
@@ -20,4 +21,21 @@ func TestCPUShortageHoldsALevelWithoutAQueue(t *testing.T) {
 		assert.Zero(t, f.CountAllowedTransfers(0))
 		assert.False(t, f.IsMachineCongested(f.now))
 	}
+}
+
+func TestCPUShortageTransfersSessionsOnlyAfterAShortQueue(t *testing.T) {
+	f := &fixture{isOutlier: true, linkDelay: 30 * time.Millisecond}
+	f.beforeUpdate = func() { f.RecordCPUShortage(f.now, 1) }
+	f.runFor(time.Minute)
+	assert.True(t, f.RefusesJoins())
+	assert.Zero(t, f.CountAllowedTransfers(0))
+
+	f.linkDelay = 60 * time.Millisecond
+	f.runFor(time.Second)
+	assert.NotZero(t, f.CountAllowedTransfers(0))
+	f.linkDelay = 0
+	f.runFor(transferHoldTime / 2)
+	assert.NotZero(t, f.CountAllowedTransfers(0))
+	f.runFor(transferHoldTime)
+	assert.Zero(t, f.CountAllowedTransfers(0))
 }

@@ -1,5 +1,7 @@
 package overload
 
+import "github.com/mabrook-studio/roomd/internal/env"
+
 const (
 	// transferShare is the part of a byte limit that transfers may use.
 	transferShare = 0.8
@@ -7,6 +9,8 @@ const (
 	maxTransferCount = 20
 	// maxIdleTransferCount of those may be of idle rooms. Such a transfer adds packets, and saves almost none.
 	maxIdleTransferCount = 5
+	// transferHoldTime is how long transfers continue after a delay, which the earlier levels may have removed.
+	transferHoldTime = 5 * levelHoldTime
 )
 
 // transferBudget paces transfers. The old gateway must deliver all that a socket lacks before it leaves, so
@@ -27,6 +31,18 @@ func (b *transferBudget) refill(rate float64) {
 	b.socketCount = maxTransferCount
 }
 
+// refillTransfers allows none without a recent delay. A CPU shortage then only lowers the delay at which they
+// begin, from that of LevelTransferSessions to that of LevelSlowSpectators. Most machines with a shortage never get one.
+func (p *Policy) refillTransfers(now env.Instant) {
+	if findLevel(p.delay) >= LevelSlowSpectators {
+		p.delayEndTime = now.Add(transferHoldTime)
+	}
+	p.transfers.refill(p.limiter.rate)
+	if now >= p.delayEndTime {
+		p.transfers.socketCount = 0
+	}
+}
+
 // CountAllowedTransfers returns how many sockets may be asked to move now, if each lacks up to backlogBytes of output.
 // A transfer costs more packets than its socket causes in several seconds, so none begins while the queue is long.
 func (p *Policy) CountAllowedTransfers(backlogBytes int) int {
@@ -42,8 +58,7 @@ func (p *Policy) CountAllowedTransfers(backlogBytes int) int {
 	}
 }
 
-// CountAllowedIdleTransfers returns how many sockets of idle rooms may be asked after all others. That needs
-// a measured queue, because most machines whose level only a CPU shortage has raised never get one.
+// CountAllowedIdleTransfers returns how many sockets of idle rooms may be asked after all others. That needs a current queue.
 func (p *Policy) CountAllowedIdleTransfers() int {
 	if !p.HasQueue() {
 		return 0
