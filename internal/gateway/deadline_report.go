@@ -71,6 +71,32 @@ func (s *socket) recordDeadlineClose(kind deadlineKind) {
 	}
 }
 
+// stallLog has the wait for confirmations that a stall of the machine's network has caused. Its zero value has none.
+type stallLog struct {
+	startTime          env.Instant
+	maxConfirmationAge time.Duration
+	isWaiting          bool
+}
+
+// logStallWait writes one record at the end of a stall in which a link would otherwise have lost its sockets.
+func (w *worker) logStallWait(now env.Instant) {
+	log := &w.stallLog
+	if !w.overload.IsNetworkStalled(now) {
+		if log.maxConfirmationAge >= w.closeSlack.GetMaxLimit() {
+			w.config.Logger.Warn("waited for late confirmations, because the network had stalled",
+				"duration", now.Sub(log.startTime), "max_confirmation_age", log.maxConfirmationAge)
+		}
+		*log = stallLog{}
+		return
+	}
+	if !log.isWaiting {
+		*log = stallLog{isWaiting: true, startTime: now}
+	}
+	for _, h := range w.hosts {
+		log.maxConfirmationAge = max(log.maxConfirmationAge, h.getConfirmationAge(now))
+	}
+}
+
 func (w *worker) logDeadlineCloses(now env.Instant) {
 	log := &w.deadlineLog
 	if len(log.unlogged) == 0 || now < log.nextWriteTime {

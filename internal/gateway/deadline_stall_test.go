@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -36,6 +37,16 @@ func TestStallOfTheMachinesNetworkClosesNoSocketAndNoLink(t *testing.T) {
 		g.runWithTraffic(3 * time.Second)
 		assert.Zero(t, countClosed(g.clients), duration)
 		assert.Len(t, g.host.attachments, attachmentCount, duration)
+	}
+}
+
+func TestOnlyAStallThatPostponesClosesIsLogged(t *testing.T) {
+	for duration, expectedCount := range map[time.Duration]int{time.Second: 0, 3 * time.Second: 1} {
+		g := startBusyGateway(t)
+		log := g.captureGatewayLog()
+		g.stallNetwork(duration)
+		g.runWithTraffic(3 * time.Second)
+		assert.Equal(t, expectedCount*len(g.gateway.workers), strings.Count(log.String(), "the network had stalled"), log.String())
 	}
 }
 

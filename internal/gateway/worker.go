@@ -91,6 +91,7 @@ type worker struct {
 	closeSlack  deadline.CloseSlack
 	suspension  deadline.SuspensionDetector
 	deadlineLog deadlineLog
+	stallLog    stallLog
 
 	// Scratch space, valid during one call.
 	writeBuffer     []byte
@@ -220,5 +221,6 @@ func (w *worker) sweepSockets() {
 	w.updateOverload(now)
 	w.updateMirrors(now)
 	w.logDeadlineCloses(now)
+	w.logStallWait(now)
 	w.publishStatistics()
 }
