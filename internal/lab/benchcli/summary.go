@@ -23,6 +23,7 @@ type summary struct {
 	Search  *searchResult `json:"search,omitempty"`
 
 	Closes               map[protocol.CloseCode]loadgen.Closes `json:"closes"`
+	CloseReasons         map[string]int                        `json:"close_reasons,omitempty"`
 	SessionCloseCount    int                                   `json:"session_close_count"`
 	SlowReaderCloseCount int                                   `json:"slow_reader_close_count"`
 	FailedDialCount      int                                   `json:"failed_dial_count"`
@@ -138,6 +139,7 @@ func summarizeResult(result *runResult) *summary {
 		DurationSeconds:      load.Duration.Seconds(),
 		Search:               result.Search,
 		Closes:               load.Closes,
+		CloseReasons:         load.CloseReasons,
 		SessionCloseCount:    load.SessionCloseCount,
 		SlowReaderCloseCount: load.SlowReaderCloseCount,
 		FailedDialCount:      load.FailedDialCount,

@@ -60,6 +60,11 @@ func (s *summary) writeCloses(output io.Writer) {
 	for _, code := range slices.Sorted(maps.Keys(s.Closes)) {
 		fmt.Fprintf(output, "  %d with code %d, such as %q\n", s.Closes[code].Count, code, s.Closes[code].ExampleReason)
 	}
+	if len(s.CloseReasons) > len(s.Closes) {
+		for _, reason := range slices.Sorted(maps.Keys(s.CloseReasons)) {
+			fmt.Fprintf(output, "  %d with the reason %q\n", s.CloseReasons[reason], reason)
+		}
+	}
 	if s.LostConnectionCount > 0 {
 		fmt.Fprintf(output, "Lost: the workload dropped %d connections\n", s.LostConnectionCount)
 	}

@@ -235,6 +235,7 @@ func (w *worker) countFailedDial(reason string) {
 func (w *worker) countClose(code protocol.CloseCode, reason string, isUnaffected bool) {
 	w.closeCount.Add(1)
 	w.result.addCloses(code, Closes{Count: 1, ExampleReason: reason})
+	w.result.addCloseReason(reason, 1)
 	if interval := w.getInterval(w.getTime()); interval != nil {
 		interval.CloseCount++
 		if isUnaffected {

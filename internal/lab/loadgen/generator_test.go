@@ -181,6 +181,7 @@ func TestEditsThatAClosedSocketMissedAreInfinitelyLate(t *testing.T) {
 	assert.Equal(t, Infinite, deliveries.GetQuantile(1))
 	assert.Equal(t, 2*result.Edits.GetCount(), deliveries.GetCount())
 	assert.Equal(t, map[protocol.CloseCode]Closes{protocol.CloseTryAgainLater: {1, "broken by the test"}}, result.Closes)
+	assert.Equal(t, map[string]int{"broken by the test": 1}, result.CloseReasons)
 	assert.Zero(t, result.DisconnectedClientCount)
 }
 

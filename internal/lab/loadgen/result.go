@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -71,6 +72,8 @@ type Result struct {
 
 	// Closes counts the sockets that the cluster closed, except those of slow readers.
 	Closes map[protocol.CloseCode]Closes `json:"closes"`
+	// CloseReasons divides Closes by their reasons. Those beyond maxCloseReasonCount count as otherCloseReason.
+	CloseReasons map[string]int `json:"close_reasons,omitempty"`
 	// SessionCloseCount is the part of Closes whose clients speak roomd.v1.
 	SessionCloseCount    int `json:"session_close_count"`
 	SlowReaderCloseCount int `json:"slow_reader_close_count"`
@@ -192,6 +195,9 @@ func (r *Result) addResult(other *Result) {
 	for code, closes := range other.Closes {
 		r.addCloses(code, closes)
 	}
+	for _, reason := range slices.Sorted(maps.Keys(other.CloseReasons)) {
+		r.addCloseReason(reason, other.CloseReasons[reason])
+	}
 	r.SessionCloseCount += other.SessionCloseCount
 	r.LostConnectionCount += other.LostConnectionCount
 	r.RefusedReplayCount += other.RefusedReplayCount
@@ -205,6 +211,21 @@ func (r *Result) addResult(other *Result) {
 	for _, trace := range other.Traces {
 		r.addTrace(trace)
 	}
+}
+
+const (
+	maxCloseReasonCount = 32
+	otherCloseReason    = "other"
+)
+
+func (r *Result) addCloseReason(reason string, count int) {
+	if r.CloseReasons == nil {
+		r.CloseReasons = map[string]int{}
+	}
+	if r.CloseReasons[reason] == 0 && len(r.CloseReasons) >= maxCloseReasonCount {
+		reason = otherCloseReason
+	}
+	r.CloseReasons[reason] += count
 }
 
 func (r *Result) addCloses(code protocol.CloseCode, closes Closes) {
