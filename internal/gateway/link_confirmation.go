@@ -181,6 +181,7 @@ func (w *worker) checkConfirmations(now env.Instant) {
 			h.updateOwnerStates(now)
 			h.updateKeepalives(now)
 			h.sendClockSample(now)
+			h.offerMirror()
 		}
 	}
 }

@@ -89,6 +89,7 @@ func (w *worker) removeHostLink(h *hostLink) {
 func (h *hostLink) dialHost(address string, now env.Instant) {
 	h.link = h.worker.endpoint.Dial(address, h.incarnation, protocol.ClassData, h)
 	h.sendClockSample(now)
+	h.offerMirror()
 	h.sendRecoveries(h.worker.recoveries)
 }
 

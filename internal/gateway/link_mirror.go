@@ -32,9 +32,8 @@ func (w *worker) findMirrorEnd(host protocol.Incarnation) *mirror.End {
 	return nil
 }
 
-// updateMirrors does nothing with few hosts, whose links are too dense to share the packets of a carrier.
 func (w *worker) updateMirrors(now env.Instant) {
-	if len(w.hosts) <= maxDenseLinkCount || w.view == nil || w.config.DisablesRelaying {
+	if !w.canMirror() {
 		w.mirrors.CloseCarriers()
 		w.recordMirroredLinks(0)
 		return
@@ -43,7 +42,7 @@ func (w *worker) updateMirrors(now env.Instant) {
 	var mirrored []*hostLink
 	for _, h := range w.hosts {
 		m := &h.mirror
-		if m.end == nil {
+		if !h.supportsMirrors() {
 			continue
 		}
 		if isDegraded && h.needsMirror(now) {
@@ -53,7 +52,6 @@ func (w *worker) updateMirrors(now env.Instant) {
 			mirrored = append(mirrored, h)
 		}
 	}
-	w.offerMirrors()
 	w.recordMirroredLinks(len(mirrored))
 	if !isDegraded && len(mirrored) == 0 {
 		w.mirrors.CloseCarriers()
@@ -84,18 +82,20 @@ func (w *worker) recordMirroredLinks(count int) {
 	w.mirroredLinkCount = count
 }
 
-func (w *worker) offerMirrors() {
-	var incarnations []protocol.Incarnation
-	for incarnation, h := range w.hosts {
-		if h.mirror.end == nil && h.isEstablished() && h.link.GetPeerFormat() >= protocol.Format6 {
-			incarnations = append(incarnations, incarnation)
-		}
+// canMirror is false with few hosts, whose links are too dense to share the packets of a carrier.
+func (w *worker) canMirror() bool {
+	return w.view != nil && len(w.view.ListMembers(protocol.RoleHost)) > maxDenseLinkCount && !w.config.DisablesRelaying
+}
+
+// offerMirror follows the dial, so that the offer shares the packet of the Hello. It is repeated in case the cluster has grown.
+func (h *hostLink) offerMirror() {
+	if h.mirror.end == nil && h.link != nil && h.worker.canMirror() {
+		h.mirror.end = h.worker.mirrors.OfferLink(h.link, h.incarnation)
 	}
-	slices.Sort(incarnations)
-	for _, incarnation := range incarnations {
-		h := w.hosts[incarnation]
-		h.mirror.end = w.mirrors.OfferLink(h.link)
-	}
+}
+
+func (h *hostLink) supportsMirrors() bool {
+	return h.mirror.end != nil && h.link.GetPeerFormat() >= protocol.Format6
 }
 
 // getConfirmationAge returns zero for a link without streams.
@@ -116,7 +116,7 @@ func (w *worker) listForwardingHosts() (members []*protocol.Member) {
 	now := w.loop.Now()
 	delays := map[protocol.Incarnation]time.Duration{}
 	for incarnation, h := range w.hosts {
-		if h.mirror.end != nil && h.confirmation.hasConfirmation && len(h.streams) > 0 && w.canForward(incarnation) {
+		if h.supportsMirrors() && h.confirmation.hasConfirmation && len(h.streams) > 0 && w.canForward(incarnation) {
 			delays[incarnation] = h.getConfirmationAge(now) + h.link.GetCopyLead() + h.link.GetQueueDelay()
 		}
 	}

@@ -34,7 +34,7 @@ type copyState struct {
 	connWriteTime  env.Instant
 }
 
-// ObserveWrites passes each later write to onWrite, and returns the offset of the next. The link must be established.
+// ObserveWrites passes each later write to onWrite, and returns the offset of the next.
 func (l *Link) ObserveWrites(onWrite WriteObserver) (nextOffset uint64) {
 	c := &l.copies
 	c.onWrite = onWrite

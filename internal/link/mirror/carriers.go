@@ -51,9 +51,9 @@ func NewCarriers(endpoint *link.Endpoint, lastLinkID *atomic.Uint64, findEnd fun
 	return &Carriers{endpoint: endpoint, lastLinkID: lastLinkID, findEnd: findEnd}
 }
 
-// OfferLink lets the established link l be mirrored later. Both its ends retain their recent output from now on.
-func (c *Carriers) OfferLink(l *link.Link) *End {
-	header := protocol.MirrorSegment{Gateway: c.endpoint.Identity().Incarnation, Host: l.Peer().Incarnation, LinkID: c.lastLinkID.Add(1)}
+// OfferLink lets l, which leads to host, be mirrored later. Both its ends retain their recent output from now on.
+func (c *Carriers) OfferLink(l *link.Link, host protocol.Incarnation) *End {
+	header := protocol.MirrorSegment{Gateway: c.endpoint.Identity().Incarnation, Host: host, LinkID: c.lastLinkID.Add(1)}
 	l.SendLazily(&protocol.MirrorOffer{LinkID: header.LinkID})
 	return newEnd(c.endpoint.Loop(), l, header)
 }
@@ -120,7 +120,8 @@ func (c *Carriers) CloseCarriers() {
 	c.carriers = nil
 }
 
-// MirrorLink adds or renews the paths of end. It must follow each update for as long as the link needs them.
+// MirrorLink adds or renews the paths of end, whose link must be established.
+// It must follow each update for as long as the link needs them.
 // With savesPackets, the link's own connection gets fewer writes while enough paths work.
 func (c *Carriers) MirrorLink(end *End, savesPackets bool) {
 	now, workingCount := end.loop.Now(), 0

@@ -119,7 +119,7 @@ func startFixture(t *testing.T, seed uint64, isRelayed bool) *fixture {
 
 	var end *End
 	f.carriers = NewCarriers(gateway, new(atomic.Uint64), func(protocol.Incarnation) *End { return end })
-	end = f.carriers.OfferLink(f.gatewaySide.link)
+	end = f.carriers.OfferLink(f.gatewaySide.link, owner.member.Incarnation)
 	env.Repeat(gateway.Loop(), 100*time.Millisecond, func() {
 		f.carriers.UpdateCarriers(0, func(protocol.Incarnation) bool { return true }, func() []*protocol.Member { return forwarders[1:] })
 		if f.isMirrored {
