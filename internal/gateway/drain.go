@@ -22,13 +22,13 @@ const (
 
 // startDrain transfers or closes the sockets at a steady rate, so that they do not
 // arrive at the other gateways all at once, and calls done when none is left.
-// It waits for the uploads and downloads that make progress, on sockets and over HTTP.
+// It waits for the uploads and downloads that make progress, on sockets and over HTTP, and for the conversions of its rooms.
 func (w *worker) startDrain(done func()) {
 	w.isDraining = true
 	plan := w.planDrain()
 	commitDeadline := w.loop.Now().Add(w.config.getMaxDrainDuration() + plan.getExtraTime() + protocol.StallTimeout)
 	transferDeadline := w.loop.Now().Add(w.config.getMaxDrainDuration() + protocol.MaxShutdownTransferTime)
-	lastBusy := w.loop.Now()
+	startTime, lastBusy := w.loop.Now(), w.loop.Now()
 	var lingerEnd env.Instant
 
 	var timer env.Timer
@@ -43,6 +43,9 @@ func (w *worker) startDrain(done func()) {
 		}
 		if w.refuseStalledUploads(stallTime); len(w.uploadingRequests.Items) > 0 {
 			commitDeadline = max(commitDeadline, now.Add(protocol.StallTimeout))
+		}
+		if w.conversionTime > startTime { // The request that overlaps the last step is repeated once.
+			commitDeadline = max(commitDeadline, min(w.conversionTime.Add(2*transferTimeout+protocol.StallTimeout), transferDeadline))
 		}
 		if now >= commitDeadline {
 			w.expireRemainingClients()

@@ -254,6 +254,7 @@ func (h *hostLink) OnMessage(l *link.Link, message protocol.Message) {
 	case *protocol.ConversionProgress:
 		if st := h.admitMessage(message.StreamHeader); st != nil {
 			st.recordConversionStep(h.worker.loop.Now())
+			h.worker.conversionTime = st.conversionTime
 		}
 	case *protocol.Confirmation:
 		h.handleConfirmation(message)

@@ -29,6 +29,8 @@ const (
 	transferTimeout = 10 * time.Second
 	// transferPostponement is how often a request checks whether its client can take it.
 	transferPostponement = 50 * time.Millisecond
+	// conversionEndDelay is the time without a step after which a room's migration or revert counts as finished.
+	conversionEndDelay = 2 * time.Second
 	// ticketFormat encodes the [protocol.SocketKey] of the connection to replace.
 	ticketFormat = "%x-%x"
 )
@@ -48,7 +50,7 @@ type transferState uint8
 const (
 	transferUnsupported transferState = iota
 	transferPossible
-	// transferRequested lasts for transferTimeout.
+	// transferRequested lasts for transferTimeout, which begins again while the room migrates or reverts.
 	transferRequested
 )
 
@@ -113,13 +115,17 @@ func (s *socket) transferOrDrain(closeStatus closure) {
 	}
 }
 
-// requestTransfer calls onTimeout if the socket is still open after transferTimeout.
+// requestTransfer calls onTimeout if the socket is still open after a transferTimeout without a step of a conversion.
+// A room rebinds no socket before the last step.
 func (s *socket) requestTransfer(onTimeout func()) {
 	loop := s.stream.worker.loop
+	requestTime := loop.Now()
 	s.session.transfer = transferRequested
-	s.queueTransferRequest(loop.Now().Add(transferTimeout))
+	s.queueTransferRequest(requestTime.Add(transferTimeout))
 	loop.AfterFunc(transferTimeout, func() {
-		if s.state == socketOpen {
+		if s.canTransfer() && s.stream.conversionTime > requestTime {
+			s.requestTransfer(onTimeout)
+		} else if s.state == socketOpen {
 			s.session.transfer = transferPossible
 			onTimeout()
 		}
@@ -127,11 +133,12 @@ func (s *socket) requestTransfer(onTimeout func()) {
 }
 
 // queueTransferRequest waits until the socket's ID is final, and until this gateway knows the presence that the client has.
+// It also waits for the end of a conversion, which could outlast the client's attempt.
 func (s *socket) queueTransferRequest(deadline env.Instant) {
 	w := s.stream.worker
 	switch timeout := deadline.Sub(w.loop.Now()); {
-	case s.state != socketOpen || timeout <= 0:
-	case s.isOpenPending() || s.getArrival().isAwaitingSwitch():
+	case !s.canTransfer() || timeout <= 0:
+	case s.isOpenPending() || s.getArrival().isAwaitingSwitch() || s.stream.isConverting(w.loop.Now()):
 		w.loop.AfterFunc(transferPostponement, func() { s.queueTransferRequest(deadline) })
 	default:
 		request := &subprotocol.TransferRequest{Ticket: s.formatTicket(), TimeoutMilliseconds: timeout.Milliseconds()}

@@ -228,3 +228,55 @@ func encodeDeliveredValues(value protocol.PresenceValue) string {
 	previous.stream.presence.setValue(value)
 	return string(previous.encodeDeliveredPresence())
 }
+
+// runConversion reports a step of a migration every second, for duration.
+func (c *cluster) runConversion(duration time.Duration) {
+	a := c.host.getLastAttachment()
+	for range duration / time.Second {
+		a.link.Send(&protocol.ConversionProgress{StreamHeader: a.getHeader()})
+		c.RunFor(time.Second)
+	}
+}
+
+func countTransferRequests(session *client) (count int) {
+	for _, message := range session.messages {
+		if strings.HasPrefix(message, "t{") {
+			count++
+		}
+	}
+	return count
+}
+
+// The room rebinds a socket only after the last step, and a client abandons an attempt that waits for 25 s.
+func TestDrainRequestsATransferAfterTheRoomsConversion(t *testing.T) {
+	for name, stepsBeforeDrain := range map[string]time.Duration{"conversion first": time.Second, "drain first": 0} {
+		t.Run(name, func(t *testing.T) {
+			c := startTransferCluster(t, protocol.Format6)
+			session, hasExited := c.openSession(transferableQuery), false
+			c.runConversion(stepsBeforeDrain)
+			c.gateway.Shutdown(func(error) { hasExited = true })
+			c.RunFor(500 * time.Millisecond)
+			earlyRequestCount := countTransferRequests(session)
+			require.Equal(t, stepsBeforeDrain == 0, earlyRequestCount == 1)
+
+			c.runConversion(time.Minute)
+			require.Zero(t, session.code)
+			require.Equal(t, earlyRequestCount, countTransferRequests(session))
+			c.RunFor(transferTimeout / 2)
+			require.Greater(t, countTransferRequests(session), earlyRequestCount)
+
+			c.RunFor(2 * transferTimeout)
+			assert.Equal(t, protocol.CloseGatewayDraining, session.code, "the client has not moved")
+			assert.True(t, hasExited)
+		})
+	}
+}
+
+func TestDrainEndsDespiteAnEndlessConversion(t *testing.T) {
+	c := startTransferCluster(t, protocol.Format6)
+	session, hasExited := c.openSession(transferableQuery), false
+	c.gateway.Shutdown(func(error) { hasExited = true })
+	c.runConversion(defaultMaxDrainDuration + protocol.MaxShutdownTransferTime + protocol.StallTimeout)
+	assert.NotZero(t, session.code)
+	assert.True(t, hasExited)
+}

@@ -52,6 +52,10 @@ func (q *eventQueue) recordConversionStep(now env.Instant) {
 	q.conversionTime, q.lastProgress = now, now
 }
 
+func (q *eventQueue) isConverting(now env.Instant) bool {
+	return q.conversionTime != 0 && now.Sub(q.conversionTime) < conversionEndDelay
+}
+
 func (q *eventQueue) pushEvent(event retainedEvent, now env.Instant) {
 	if len(q.events) == 0 {
 		q.lastProgress = now

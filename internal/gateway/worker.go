@@ -38,6 +38,8 @@ type worker struct {
 	view        *membership.View
 	incarnation protocol.Incarnation
 	isDraining  bool
+	// conversionTime is the latest [eventQueue.conversionTime] of any stream.
+	conversionTime env.Instant
 
 	streamsByRoom map[protocol.RoomID]*stream
 	// recoveries are the forced recoveries that every link to a host has been told of.
