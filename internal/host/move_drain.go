@@ -28,7 +28,8 @@ type shutdown struct {
 	callbacks    []func(error)
 	minRoomCount int
 	moveCount    uint64
-	stalledTicks int // since minRoomCount last fell or moveCount rose
+	stalledTicks int // since minRoomCount last fell, moveCount rose or a revert progressed
+	startTime    env.Instant
 	isLeaving    bool
 }
 
@@ -42,7 +43,7 @@ func (h *Host) Shutdown(done func(error)) {
 		return
 	}
 	if h.shutdown == nil {
-		h.shutdown = &shutdown{minRoomCount: len(h.rooms.Items)}
+		h.shutdown = &shutdown{minRoomCount: len(h.rooms.Items), startTime: h.loop.Now()}
 		h.agent.RequestDrain()
 		h.updateDrain()
 		h.loop.Defer(h.advanceShutdown)
@@ -190,6 +191,13 @@ func (h *Host) tickShutdown() {
 			"reason", h.explainStall(), "shutdown_timeout", h.config.ShutdownTimeout)
 	} else if roomCount == 0 && !s.isLeaving && s.stalledTicks%shutdownLogTicks == ticksPerSecond {
 		h.logger.Info("shutdown is waiting for downloads", "blob_bytes", h.blobs.GetSize())
+	}
+}
+
+// prolongShutdown counts a committed step of a revert as progress, for up to [protocol.MaxShutdownTransferTime].
+func (h *Host) prolongShutdown() {
+	if s := h.shutdown; s != nil && h.loop.Now().Sub(s.startTime) < protocol.MaxShutdownTransferTime {
+		s.stalledTicks = 0
 	}
 }
 

@@ -39,6 +39,8 @@ type reversion struct {
 	event     app.Event
 	retryTime env.Instant // in reversionFailed
 	isInBatch bool
+	// isRetry says that an earlier attempt has failed. Its steps do not prolong a shutdown, because it may never succeed.
+	isRetry bool
 	// maxCommitLatency is the longest time from the end of one of its turns until that has committed.
 	maxCommitLatency time.Duration
 }
@@ -82,7 +84,7 @@ func (r *room) revertIfNeeded() (mustWait bool) {
 		h.mover.postponed = append(h.mover.postponed, r)
 	case h.mover.reverts.admitRoom(r):
 		a := r.ensureActivity()
-		a.reversion = &reversion{room: r, state: reversionRunning}
+		a.reversion = &reversion{room: r, state: reversionRunning, isRetry: state == reversionFailed}
 		a.reversion.event = app.Event{Kind: app.EventRevert, Schema: h.agent.View().GetRegularSchema(r.id)}
 		a.endConstruction()
 		r.interruptBatch()
@@ -121,7 +123,12 @@ func (v *reversion) ApplyEffects(effects *app.Effects, _ int) {
 	r.recordFailures(effects)
 	r.addToCommit(effects, nil)
 	if loop, turnEnd := r.host.loop, r.host.loop.Now(); effects.HasConversionStep {
-		r.activity.pipeline.AddCallback(func() { v.maxCommitLatency = max(v.maxCommitLatency, loop.Now().Sub(turnEnd)) })
+		r.activity.pipeline.AddCallback(func() {
+			v.maxCommitLatency = max(v.maxCommitLatency, loop.Now().Sub(turnEnd))
+			if !v.isRetry {
+				r.host.prolongShutdown()
+			}
+		})
 	}
 	switch {
 	case effects.FailureCount > 0:
