@@ -64,6 +64,9 @@ simulator's tests fell from 850 s to 268 s. The end-to-end tests once reached th
 **The likely cause was other work on those CPUs.** Without it, as an unprivileged user, the end-to-end tests took 299 s alone, 296 s within `go test ./...`, and 427 s with the long tests.
 The three tests failed again when three test processes and six busy loops shared the two CPUs. Sockets then reached the handoff deadline or the stall timeout, as they must.
 
+With the tests of 0.6.0, the simulator took 549 s and the end-to-end tests 529 s, side by side on two otherwise unused CPUs, in one run. Both reached the timeout on three CPUs beside other work.
+Five more end-to-end tests are therefore long, and the simulator runs 25 seeds instead of 100 unless long tests are enabled. CI runs what it did before.
+
 | Symptom | Cause | Change |
 |---|---|---|
 | `TestCrashingFrameFailsOnlyItsSenderUntilTheRoomIsReleased` and `TestFaultyRoomHarmsOnlyItself` failed first. | Their faults occupy a CPU. A starved stack overflow outlasts the stall timeout, and the turn timeout does not count waits for a CPU. | With up to three CPUs, they run beside no other cluster of their package. |

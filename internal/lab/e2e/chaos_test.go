@@ -14,6 +14,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
 	"github.com/mabrook-studio/roomd/internal/lab/history"
+	"github.com/mabrook-studio/roomd/internal/lab/longtest"
 )
 
 // newTemporaryDirectory returns a directory for TMPDIR that must be empty at the end of the test.
@@ -55,6 +56,7 @@ func runChaos(t *testing.T, environment []string, flags ...string) (chaosResult,
 }
 
 func TestChaosExercisesEveryPromise(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	historyPath := filepath.Join(t.TempDir(), "history.jsonl")
 	report, err := runChaos(t, []string{"TMPDIR=" + newTemporaryDirectory(t)}, "--seed=1", "--duration=15s", "--history", historyPath)
@@ -73,6 +75,7 @@ func TestChaosRestartsGatewaysWithoutClosingASession(t *testing.T) {
 }
 
 func TestRoomsServeWhileTwoZonesAreCutFromEachOther(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	_, err := runChaos(t, []string{"TMPDIR=" + newTemporaryDirectory(t)}, "--seed=1", "--duration=10s", "--profile=lasting", "--faults=zone-cut")
 	require.NoError(t, err)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mabrook-studio/roomd/internal/lab/longtest"
 	"github.com/mabrook-studio/roomd/internal/lab/probe"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -57,6 +58,7 @@ func TestPingsAndAutoResponsesDoNotWakeRoom(t *testing.T) {
 var overdueAlarmCount = flag.Int("overdue-alarm-count", 1000, "the number of rooms in the test of overdue alarms")
 
 func TestOverdueAlarmsFireOnceAtBoundedRateAfterFullRestart(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const storeCount = 3
 	roomCount := *overdueAlarmCount

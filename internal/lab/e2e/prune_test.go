@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mabrook-studio/roomd/internal/lab/longtest"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store/roomstate"
 )
@@ -71,6 +72,7 @@ func TestStoresPruneEmptyRoomsAndReuseNoEpoch(t *testing.T) {
 }
 
 func TestPruneDeleteAndEraseLoseNoWriteUnderLoad(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const roomCount, writerCount = 200, 4
 	cluster := startPruningCluster(t)

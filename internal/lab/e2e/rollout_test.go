@@ -17,6 +17,7 @@ import (
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/examples/whiteboard"
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
+	"github.com/mabrook-studio/roomd/internal/lab/longtest"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -83,6 +84,7 @@ func (c *testCluster) waitForCohort(cohort protocol.Cohort) {
 }
 
 func TestRolloutKeepsItsCohortThroughCrashesAndClosesNoSocket(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	nextBinary := copyBuild(t, "roomd")
 	cluster := startCanaryCluster(t, nextBinary)

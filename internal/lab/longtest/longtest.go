@@ -9,10 +9,13 @@ import (
 
 const variable = "ROOMD_LONG_TESTS"
 
+// IsEnabled reports whether the environment variable ROOMD_LONG_TESTS is set.
+func IsEnabled() bool { return os.Getenv(variable) != "" }
+
 // SkipUnlessEnabled skips t unless the environment variable ROOMD_LONG_TESTS is set.
 func SkipUnlessEnabled(t testing.TB) {
 	t.Helper()
-	if os.Getenv(variable) == "" {
+	if !IsEnabled() {
 		t.Skipf("a long test runs only if %s is set, as in \"make test\"", variable)
 	}
 }
