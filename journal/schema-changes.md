@@ -58,6 +58,18 @@ An absolute limit would instead keep a cluster with slow disks at one room at a 
 
 The simulated test was wrong at first: its 1,000 edits per second delayed the links by up to 2.4 s without any abort. It now sends one edit per room. All figures above are from that version.
 
+## Restarts during a long conversion
+
+Steps restarted the deadlines of frames, but not two limits of a shutdown. Real processes showed both, with one room whose steps slept for 0.5 s.
+
+| Restart | Before | Change |
+|---|---|---|
+| A gateway | The rebind waited behind the steps, so `roomd.v1` sockets closed with 1012 after 10 s. | The gateway asks after the last step, and its drain waits for up to 10 minutes. A conversion of 19 s then closed no socket, in either direction. |
+| A canary host in a revert | It exited 1 after 25 s, because no room had moved. | A committed step counts as progress, for up to 10 minutes, unless an earlier attempt has failed. |
+
+A longer `timeout_ms` would not suffice: a client abandons an attempt after 25 s, and that attempt later takes the socket. This still happens if a conversion of over 25 s begins
+between the request and the rebind. The client then resumes. Running rebinds between steps would avoid that, but would reorder a stream's events; it was not tried.
+
 ## Measurements
 
 [Performance](../docs/performance.md#schema-changes) has the figures. Each cluster had 3 stores, 2 gateways, 2 controllers, 2 or 3 regular hosts and 2 canary hosts, as processes on 3 CPUs of a busy machine.
