@@ -148,3 +148,9 @@ Idle transfers without the condition and the pace raised the edits' p99 from 0.4
 3. **Measure the median client, not the fastest.** The byte limit and the pause of transfers missed a queue of 7 s on most routes. Slow clients must not look like that queue.
 4. **Decide whether a gateway should close idle sockets while its Close frames take over 2 s.** [M] From 346 to 356, machine 104 still sent 7,400 packets per second with under 2,000 sockets. Not closing changes a documented limit.
 5. **Count closes by reason in the generator, and log the wait after a stall.** Two inferences above would then be measurements.
+
+### The excuse for separate route queues was too wide
+
+A review found two ways in which it hid a machine like 104 from a starved generator. In the simulator, one route took 3 s, and the run passed
+if two other routes took 0.8 s, or if they were blocked, as in a zone cut. The excuse is now at most the delay of the third slowest route,
+and a failed route counts only for a socket whose own route is silent. It has not been measured how many of the 81 reports above this still excuses.

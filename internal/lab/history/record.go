@@ -87,7 +87,7 @@ const (
 	// A recorder must omit it if the socket has echoed that epoch's message, which gives the request the longer limit.
 	KindArrival
 	// KindSharedDelay says that the round trips to all gateways' machines, of which there are at least three, have just taken
-	// Age or longer. On a recorder whose machine lacks CPU time, three delayed routes suffice, and Age is that of the socket's own.
+	// Age or longer. On a recorder whose machine lacks CPU time, three routes suffice, if they include the socket's own.
 	// A wait gets the longest such delay in it added to its limit, if no other excuse is longer.
 	KindSharedDelay
 	// KindConnectionEnd is the last message of a gateway from which the socket moves, and KindTransfer the switch to the gateway

@@ -39,6 +39,12 @@ func (r *route) recordAck(ackTime time.Duration) {
 	r.lastAckTime = max(r.lastAckTime, ackTime)
 }
 
+func (r *route) hasRecentAck(now time.Duration) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return now-r.lastAckTime <= probeInterval
+}
+
 // recordTimeout notes that a socket has been unresponsive for duration. That is no failure of the route
 // while other sockets get acknowledgments: a gateway that overflows a packet queue causes timeouts too.
 func (r *route) recordTimeout(now, duration time.Duration) {

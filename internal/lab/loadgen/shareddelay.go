@@ -59,24 +59,33 @@ func (m *sharedDelayMeter) measureDelay(clients []*client, routes map[string]*ro
 	return max(m.delay-(now-m.measurementTime), 0)
 }
 
-// measureRouteDelay follows measureDelay. It returns the delay of path's route, if that is attributable to the generator's machine:
-// a hypervisor withholds its CPU time, and at least minSharedRouteCount routes are delayed. The socket's own input must have waited as long.
-func (m *sharedDelayMeter) measureRouteDelay(path *pathMonitor, cpuShortage float64, now time.Duration) (delay time.Duration) {
+// measureRouteDelay follows measureDelay. It returns the part of the delay of path's route that is attributable to the
+// generator's machine: a hypervisor withholds its CPU time, and minSharedRouteCount routes have at least that delay.
+// The socket's own input must have waited as long. For example, if one route takes 10 s and two take 1 s, it is 1 s.
+func (m *sharedDelayMeter) measureRouteDelay(path *pathMonitor, cpuShortage float64, now time.Duration) time.Duration {
 	if cpuShortage < minGeneratorShortage {
 		return 0
 	}
-	delayedCount := 0
+	// A failed route, as in a zone cut, is no evidence of a queue on a route that still gets acknowledgments.
+	omitsFailedRoutes := path.route.hasRecentAck(now)
+	var ownDelay time.Duration
+	var delays []time.Duration
 	for _, probe := range m.probes {
-		if probe.delay >= minProbedWait {
-			delayedCount++
-			if probe.path.route == path.route {
-				delay = probe.delay - (now - m.measurementTime)
-			}
+		if probe.delay < minProbedWait {
+			continue
 		}
+		if probe.path.route == path.route {
+			ownDelay = probe.delay
+		} else if omitsFailedRoutes && probe.path.route.isInBackoff(0, now) {
+			continue
+		}
+		delays = append(delays, probe.delay)
 	}
-	if delayedCount < minSharedRouteCount {
+	if len(delays) < minSharedRouteCount {
 		return 0
 	}
+	slices.Sort(delays)
+	delay := min(ownDelay, delays[len(delays)-minSharedRouteCount]) - (now - m.measurementTime)
 	return max(min(delay, now-path.ackedSendTime), 0)
 }
 

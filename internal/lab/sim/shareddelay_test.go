@@ -20,6 +20,8 @@ import (
 type delayedRoutes struct {
 	gatewayCount, delayedCount, loopCount, roomCount int
 	cpuShortage                                      float64 // of the generator
+	// slightlyDelayedCount further gateways have a round trip of 0.8 s.
+	slightlyDelayedCount int
 }
 
 // checkMovesBehindDelayedRoutes kills a host during that delay.
@@ -34,8 +36,11 @@ func checkMovesBehindDelayedRoutes(t *testing.T, routes delayedRoutes) *history.
 	}))
 	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsReady))
 	generator.BeginLoad(0)
-	latency := simenv.Latency{Min: 1500 * time.Millisecond, Max: 1500 * time.Millisecond}
-	for index := range routes.delayedCount {
+	delays := slices.Concat(
+		slices.Repeat([]time.Duration{1500 * time.Millisecond}, routes.delayedCount),
+		slices.Repeat([]time.Duration{400 * time.Millisecond}, routes.slightlyDelayedCount))
+	for index, delay := range delays {
+		latency := simenv.Latency{Min: delay, Max: delay}
 		c.world.Network.SetLatency("clients", fmt.Sprint("gateway-", index), latency)
 		c.world.Network.SetLatency(fmt.Sprint("gateway-", index), "clients", latency)
 	}
@@ -81,4 +86,11 @@ func TestCheckerExcusesSeveralDelayedRoutesOnlyOnAStarvedGenerator(t *testing.T)
 		assert.Equal(t, isExcused, report.Err() == nil, "%+v: %v", routes, report.Err())
 		assert.Equal(t, isExcused, report.ExcusedSocketCount > 0, "%+v", routes)
 	}
+}
+
+// The queue of gateway-0 is on its own machine, and the generator is starved by coincidence.
+func TestCheckerExcusesNoDelayThatOnlyOneRouteHas(t *testing.T) {
+	t.Parallel()
+	routes := delayedRoutes{gatewayCount: 5, delayedCount: 1, slightlyDelayedCount: 2, loopCount: 1, roomCount: 100, cpuShortage: 1}
+	assert.ErrorContains(t, checkMovesBehindDelayedRoutes(t, routes).Err(), "its gateway is gateway-0")
 }
