@@ -425,22 +425,28 @@ func (c *copyTarget) measureStore() (size int) {
 }
 
 func TestTargetIsUnchangedUntilTheLastPartAndWholeAfterIt(t *testing.T) {
-	for isRestore, previous := range map[bool]string{false: "", true: "k=old"} {
+	for _, isRestore := range []bool{false, true} {
 		for _, partCount := range []int{0, 1, len(newCopyTarget(t, isRestore).parts) - 1} {
-			c := newCopyTarget(t, isRestore)
-			require.Equal(t, protocol.MessageCopying, c.receiveParts(c.parts[:partCount]))
-			c.CrashRoom()
-			require.Equal(t, previous, describeHost(c.Host))
-			require.Equal(t, protocol.MessageCopied, c.receiveParts(c.parts))
-			c.CrashRoom()
-			require.Equal(t, "fill=50", describeHost(c.Host))
-
-			runHostCommands(c.Host, ":k=new")
-			require.Equal(t, protocol.MessageCopied, c.receiveParts(c.parts))
-			require.Equal(t, "k=new fill=50", describeHost(c.Host), "a repeated delivery has no effect")
-			require.Less(t, c.measureStore(), 51*64<<10, "no staged key is left")
+			checkInterruptedCopy(t, isRestore, partCount)
 		}
 	}
+}
+
+// checkInterruptedCopy crashes the target after partCount parts, and repeats the copy.
+func checkInterruptedCopy(t *testing.T, isRestore bool, partCount int) {
+	previous := map[bool]string{false: "", true: "k=old"}[isRestore]
+	c := newCopyTarget(t, isRestore)
+	require.Equal(t, protocol.MessageCopying, c.receiveParts(c.parts[:partCount]))
+	c.CrashRoom()
+	require.Equal(t, previous, describeHost(c.Host))
+	require.Equal(t, protocol.MessageCopied, c.receiveParts(c.parts))
+	c.CrashRoom()
+	require.Equal(t, "fill=50", describeHost(c.Host))
+
+	runHostCommands(c.Host, ":k=new")
+	require.Equal(t, protocol.MessageCopied, c.receiveParts(c.parts))
+	require.Equal(t, "k=new fill=50", describeHost(c.Host), "a repeated delivery has no effect")
+	require.Less(t, c.measureStore(), 51*64<<10, "no staged key is left")
 }
 
 func TestWriteToTheTargetDuringACopyWins(t *testing.T) {
