@@ -16,7 +16,8 @@ has the options, and how [links are verified again](../rotation.md#open-links).
 
 **Third fix.** A node that may not lease the file, because another user owns it, missed a writer that began before the node watched its directory, or whose events overflowed the queue.
 It now knows when it lacks those events, and then waits for a close, a rename, or a minute without a change. The earlier objection was that each update of a Kubernetes volume is a new directory.
-But that one has a new path, behind a link that is renamed into place, so only a directory that is replaced under its own path causes the wait. A complete file there loads a minute later than before, and `status` names it meanwhile.
+But that one has a new path, behind a link that is renamed into place, so only a directory that is created again under its own path causes the wait. A complete file there loads a minute later than before, and `status` names it meanwhile.
+At first the wait also applied to a directory that was renamed into place, and to a link that returned to an earlier path. The node now watches the parent for renames, and remembers where each path last led.
 
 **Why the wait must end.** Take two runs, in which root creates a directory and writes 40 bytes to a file in it before the node looks. In the first, the writer has closed the file, which is a complete secret.
 In the second, it has stalled. Content, size and times are equal, and no event follows in either. An unprivileged process has no other way to ask for writers: a lease needs the owner, `/proc/PID/fd` the

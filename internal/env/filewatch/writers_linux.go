@@ -32,14 +32,18 @@ const (
 // shows a new file from its first byte, and the file itself, which shows a writer that uses another path, as with a bind mount.
 //
 // Events are missing if the queue has overflowed, or if a watched directory was replaced. Each file there then counts as
-// being written until a writer closes it, or for unobservedWriteTimeout. A symbolic link that leads to
-// another directory, as in an update of a Kubernetes volume, counts as a rename.
+// being written until a writer closes it, or for unobservedWriteTimeout. That does not apply to a directory that is renamed
+// into place, nor to a symbolic link that leads to another directory, as in an update of a Kubernetes volume.
 type writerTracker struct {
 	mutex     sync.Mutex
 	fd        int // negative once closed
 	openFiles map[watchedFile]fileUse
 	// directoryWatches has the last watch of each directory, by its path without symbolic links.
 	directoryWatches map[string]int
+	// resolvedDirectories has the directory that last held each tracked path, by that path and by its parent.
+	resolvedDirectories map[string]string
+	// renamedDirectories got their names by a rename.
+	renamedDirectories map[watchedFile]bool
 	// unobservedFiles may have a writer that openFiles lacks. Each has the time of its last possible change.
 	unobservedFiles map[watchedFile]time.Time
 }
@@ -60,6 +64,7 @@ func newWriterTracker() (*writerTracker, error) {
 	fd, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
 	tracker := &writerTracker{
 		fd: fd, openFiles: map[watchedFile]fileUse{}, directoryWatches: map[string]int{}, unobservedFiles: map[watchedFile]time.Time{},
+		resolvedDirectories: map[string]string{}, renamedDirectories: map[watchedFile]bool{},
 	}
 	return tracker, os.NewSyscallError("inotify_init1", err)
 }
@@ -74,9 +79,9 @@ func (t *writerTracker) isBeingWritten(path string) bool {
 	return t.hasUnfinishedWrite(path)
 }
 
-// hasUnfinishedWrite watches path, and reports whether its events show a modification and no close after it, or may lack one.
-func (t *writerTracker) hasUnfinishedWrite(path string) bool {
-	path, err := filepath.EvalSymlinks(path)
+// hasUnfinishedWrite watches trackedPath, and reports whether its events show a modification and no later close, or may lack one.
+func (t *writerTracker) hasUnfinishedWrite(trackedPath string) bool {
+	path, err := filepath.EvalSymlinks(trackedPath)
 	if err != nil {
 		return false // The next read reports it.
 	}
@@ -86,7 +91,8 @@ func (t *writerTracker) hasUnfinishedWrite(path string) bool {
 	directory := filepath.Dir(path)
 	directoryWatch, _ := unix.InotifyAddWatch(t.fd, directory, watchedEvents)
 	fileWatch, _ := unix.InotifyAddWatch(t.fd, path, watchedEvents)
-	if previousWatch, found := t.directoryWatches[directory]; found && previousWatch != directoryWatch {
+	parentWatch, _ := unix.InotifyAddWatch(t.fd, filepath.Dir(directory), replacementEvents|unix.IN_MASK_ADD)
+	if t.recordDirectory(trackedPath, directory) && t.directoryWatches[directory] != directoryWatch {
 		t.markUnobserved(directory, directoryWatch)
 	}
 	t.directoryWatches[directory] = directoryWatch
@@ -96,7 +102,17 @@ func (t *writerTracker) hasUnfinishedWrite(path string) bool {
 	})
 	file := watchedFile{directoryWatch, filepath.Base(path)}
 	_, isUnobserved := t.unobservedFiles[file]
+	isUnobserved = isUnobserved && !t.renamedDirectories[watchedFile{parentWatch, filepath.Base(directory)}]
 	return isUnobserved || t.openFiles[file].isModified || t.openFiles[watchedFile{fileWatch, ""}].isModified
+}
+
+// recordDirectory notes that trackedPath resolves into directory, and reports whether it, or the last of its siblings, did so before.
+func (t *writerTracker) recordDirectory(trackedPath, directory string) (isUnchanged bool) {
+	for _, path := range []string{trackedPath, filepath.Dir(trackedPath)} {
+		isUnchanged = isUnchanged || t.resolvedDirectories[path] == directory
+		t.resolvedDirectories[path] = directory
+	}
+	return isUnchanged
 }
 
 // markUnobserved adds the files of directory, which has watch, to unobservedFiles.
@@ -127,6 +143,11 @@ func (t *writerTracker) readEvents() {
 }
 
 func (t *writerTracker) applyEvent(file watchedFile, mask uint32) {
+	if mask&unix.IN_ISDIR != 0 && mask&unix.IN_MOVED_TO != 0 {
+		t.renamedDirectories[file] = true
+	} else if mask&replacementEvents != 0 {
+		delete(t.renamedDirectories, file)
+	}
 	if mask&(unix.IN_CLOSE_WRITE|replacementEvents) != 0 {
 		delete(t.unobservedFiles, file)
 	} else if _, isUnobserved := t.unobservedFiles[file]; isUnobserved && mask&unix.IN_MODIFY != 0 {
@@ -149,6 +170,7 @@ func (t *writerTracker) applyEvent(file watchedFile, mask uint32) {
 		return
 	case mask&unix.IN_Q_OVERFLOW != 0: // A lost close must not block a file forever.
 		clear(t.openFiles)
+		clear(t.renamedDirectories)
 		for directory, watch := range t.directoryWatches {
 			t.markUnobserved(directory, watch)
 		}

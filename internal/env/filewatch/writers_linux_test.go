@@ -153,6 +153,50 @@ func TestCompleteFileOfAnotherUserInANewDirectoryIsLoadedAfterTheTimeout(t *test
 	})
 }
 
+// installDirectory writes a file to stagingDirectory, and renames that to the directory of path.
+func installDirectory(t *testing.T, stagingDirectory, path, content string) {
+	writeFile(t, filepath.Join(stagingDirectory, filepath.Base(path)), content)
+	require.NoError(t, os.RemoveAll(filepath.Dir(path)))
+	require.NoError(t, os.Rename(stagingDirectory, filepath.Dir(path)))
+}
+
+func TestDirectoryThatIsRenamedIntoPlaceAppliesWithoutDelay(t *testing.T) {
+	runAsEachUser(t, func(t *testing.T) {
+		_, path, getNumber := watchNumber(t, slog.New(slog.DiscardHandler))
+		for index, content := range []string{"2", "3"} {
+			installDirectory(t, t.TempDir(), path, content)
+			waitForPolls(2)
+			require.Equal(t, 2+index, getNumber())
+		}
+
+		replaceDirectory(t, path)
+		file, err := os.Create(path)
+		require.NoError(t, err)
+		defer file.Close()
+		_, err = file.WriteString("4")
+		require.NoError(t, err)
+		waitForPolls(10)
+		require.Equal(t, 3, getNumber(), "the rename of an earlier directory must not count")
+	})
+}
+
+func TestLinkThatAlternatesBetweenTwoRecreatedDirectoriesAppliesWithoutDelay(t *testing.T) {
+	runAsEachUser(t, func(t *testing.T) {
+		_, path, getNumber := watchNumber(t, slog.New(slog.DiscardHandler))
+		link, directories := filepath.Dir(path), []string{t.TempDir(), t.TempDir()}
+		require.NoError(t, os.RemoveAll(link))
+		for index, content := range []string{"2", "3", "4", "5"} {
+			target := filepath.Join(directories[index%2], filepath.Base(path))
+			replaceDirectory(t, target)
+			writeFile(t, target, content)
+			require.NoError(t, os.Symlink(filepath.Dir(target), link+".new"))
+			require.NoError(t, os.Rename(link+".new", link))
+			waitForPolls(2)
+			require.Equal(t, 2+index, getNumber())
+		}
+	})
+}
+
 func TestPartialFileIsNotLoadedAfterAnOverflowOfTheEventQueue(t *testing.T) {
 	denyLeases(t)
 	synctest.Test(t, func(t *testing.T) {
