@@ -93,6 +93,9 @@ func (c *connection) serve(socketContext context.Context) (*connection, error) {
 	pings := make(chan struct{}, 1)
 	tokenMessages := make(chan []byte, 1)
 	if c.welcome.RefreshesToken && s.options.GetToken != nil {
+		if message := s.lastTokenMessage.Load(); message != nil {
+			tokenMessages <- *message
+		}
 		goroutines.Go(func() { c.fetchTokens(tokenMessages) })
 	}
 	goroutines.Go(func() { c.writeMessages(pings, tokenMessages) })
@@ -123,7 +126,7 @@ func (s *Socket) buildURL(ctx context.Context, ticket string) (*url.URL, error) 
 		return nil, fmt.Errorf("%w: invalid query: %w", errUpgradeRefused, err)
 	}
 	if s.options.GetToken != nil {
-		token, err := s.getToken(ctx)
+		token, err := s.getUpgradeToken(ctx)
 		if err != nil {
 			return nil, fmt.Errorf("GetToken: %w", err)
 		}

@@ -15,10 +15,25 @@ func (s *Socket) RefreshToken() {
 	}
 }
 
-func (s *Socket) getToken(ctx context.Context) (string, error) {
+// getUpgradeToken returns the token of an attempt, which supersedes all earlier ones.
+func (s *Socket) getUpgradeToken(ctx context.Context) (string, error) {
 	s.tokenMutex.Lock()
 	defer s.tokenMutex.Unlock()
+	s.lastTokenMessage.Store(nil)
 	return s.options.GetToken(ctx)
+}
+
+// getTokenMessage returns the message that presents a new token on an open connection.
+func (s *Socket) getTokenMessage(ctx context.Context) ([]byte, error) {
+	s.tokenMutex.Lock()
+	defer s.tokenMutex.Unlock()
+	token, err := s.options.GetToken(ctx)
+	if err != nil {
+		return nil, err
+	}
+	message := subprotocol.Message{Kind: subprotocol.KindToken, Payload: []byte(token)}.Append(nil)
+	s.lastTokenMessage.Store(&message)
+	return message, nil
 }
 
 // fetchTokens passes a message to the writer for each request. After an error of GetToken, the gateway asks again.
@@ -30,11 +45,14 @@ func (c *connection) fetchTokens(messages chan<- []byte) {
 			return
 		case <-s.tokenRequests:
 		}
-		if token, err := s.getToken(c.ctx); err == nil {
+		if message, err := s.getTokenMessage(c.ctx); err == nil {
 			select {
 			case <-c.ctx.Done():
-			case messages <- subprotocol.Message{Kind: subprotocol.KindToken, Payload: []byte(token)}.Append(nil):
+			case messages <- message:
 			}
+		} else if c.ctx.Err() != nil {
+			s.RefreshToken() // The next connection takes the request.
+			return
 		}
 	}
 }

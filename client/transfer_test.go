@@ -1,9 +1,12 @@
 package client
 
 import (
+	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -60,6 +63,10 @@ func startTransferTest(t *testing.T) *transferTest { return startTransferTestWit
 
 // startTransferTestWith calls beforeUpgrade for each attempt of a transfer.
 func startTransferTestWith(t *testing.T, beforeUpgrade func()) *transferTest {
+	return startTransferTestWithTokens(t, beforeUpgrade, nil)
+}
+
+func startTransferTestWithTokens(t *testing.T, beforeUpgrade func(), getToken func(context.Context) (string, error)) *transferTest {
 	t.Parallel()
 	test := &transferTest{t: t, conns: make(chan *scriptedConn, 16), events: make(chan string, 16)}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -71,7 +78,8 @@ func startTransferTestWith(t *testing.T, beforeUpgrade func()) *transferTest {
 			return
 		}
 		if request.URL.Query().Get(subprotocol.AttemptParameter) == "1" {
-			assert.NoError(t, conn.Write(t.Context(), websocket.MessageText, []byte(`w{"session":"id","epoch":1,"max_frame_size":100}`)))
+			welcome := fmt.Appendf(nil, `w{"session":"id","epoch":1,"max_frame_size":100,"refreshes_token":%t}`, getToken != nil)
+			assert.NoError(t, conn.Write(t.Context(), websocket.MessageText, welcome))
 		}
 		test.conns <- &scriptedConn{conn, t, request.URL.Query()}
 		<-t.Context().Done()
@@ -81,6 +89,7 @@ func startTransferTestWith(t *testing.T, beforeUpgrade func()) *transferTest {
 	var err error
 	test.Socket, err = Dial(t.Context(), Options{
 		URLs: []string{server.URL + "/rooms/recorder/room"}, InitialBackoff: time.Millisecond, LivenessTimeout: 10 * time.Second,
+		GetToken:       getToken,
 		OnMessage:      func(_ *Socket, message Message) { test.events <- string(message.Data) },
 		OnOpen:         func(*Socket, bool) { test.events <- "open" },
 		OnEpoch:        func(uint64) { test.events <- "epoch" },
@@ -134,6 +143,44 @@ func TestSwitchFollowsTheLastMessageAndTheWelcomeInEitherOrder(t *testing.T) {
 			test.expectEvents("epoch", "after")
 		})
 	}
+}
+
+const refreshingTransferWelcome = `w{"session":"id","committed":2,"max_frame_size":100,"transferred":true,"refreshes_token":true}`
+
+// The room ignores the old connection from the rebind on, so it may have missed the token.
+func TestTokenThatIsRefreshedDuringATransferIsRepeatedAfterTheSwitch(t *testing.T) {
+	var callCount atomic.Int32
+	test := startTransferTestWithTokens(t, func() {}, func(context.Context) (string, error) { return fmt.Sprint(callCount.Add(1)), nil })
+	next := test.acceptConn("a-1")
+	test.RefreshToken()
+	test.old.expectTexts("r3")
+	next.sendTexts(refreshingTransferWelcome)
+	test.old.sendTexts("x")
+	next.expectTexts("s", "r3", "vcursor", "m3")
+
+	next.sendTexts(transferMessage)
+	last := test.acceptConn("a-1")
+	last.sendTexts(refreshingTransferWelcome)
+	next.sendTexts("x")
+	last.expectTexts("s", "vcursor", "m3") // Its upgrade had a later token.
+}
+
+func TestRefreshThatASwitchCancelsIsRepeated(t *testing.T) {
+	var callCount atomic.Int32
+	isBlocked := make(chan struct{})
+	test := startTransferTestWithTokens(t, func() {}, func(ctx context.Context) (string, error) {
+		if callCount.Add(1) == 3 {
+			close(isBlocked)
+			<-ctx.Done()
+		}
+		return fmt.Sprint(callCount.Load()), ctx.Err()
+	})
+	next := test.acceptConn("a-1")
+	test.RefreshToken()
+	<-isBlocked
+	next.sendTexts(`w{"session":"id","committed":3,"max_frame_size":100,"transferred":true,"refreshes_token":true}`)
+	test.old.sendTexts("x")
+	next.expectTexts("s", "r4")
 }
 
 func TestVolatileMessageIsNotResentAfterALaterMessageHasCommitted(t *testing.T) {

@@ -645,6 +645,8 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
   #sessionId;
   /** That of the last connection that was accepted. */
   #cursor = new Cursor();
+  /** Set if it is newer than the token of the last attempt, whose connection must then send it first. */
+  #refreshedToken;
   #epoch = 0;
   #requestedClose;
   #isClosed = false;
@@ -657,7 +659,7 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
     this.#dialer = new Dialer(url, protocols, this.#settings);
     this.#transfer = new Transfer(
       {
-        openCandidate: (ticket, listener) => this.#dialer.openConnection({ sessionId: this.#sessionId, ticket }, listener),
+        openCandidate: (ticket, listener) => this.#openConnection({ sessionId: this.#sessionId, ticket }, listener),
         completeTransfer: (result) => this.#runHandler(() => this.#switchConnection(result)),
         failTransfer: (reason) => this.#abortConnection(reason),
         handleUpgradeEnd: () => this.#flushBuffer()
@@ -716,15 +718,15 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
   }
   /**
    * Presents the result of the function `options.token` on the open connection, so that the room sees its claims before
-   * any later message. Without such a connection it does nothing, because the next attempt calls that function.
+   * any later message. During an attempt, it follows the welcome. Between attempts this does nothing, because each calls that function.
    * The socket also does this by itself, when the gateway asks before an expiry.
    */
   async refreshToken() {
     const getToken = this.#settings.token;
-    if (typeof getToken !== "function" || !this.#connection?.accepted?.refreshesToken) return;
-    const token = await getToken();
-    const { transport, accepted } = this.#connection ?? {};
-    if (accepted?.refreshesToken && !this.#hasSentClose && !this.#transfer.isSwitching) transport?.send(encodeToken(token));
+    const connection = this.#connection;
+    if (typeof getToken !== "function" || !connection || connection.accepted && !connection.accepted.refreshesToken) return;
+    this.#refreshedToken = await getToken();
+    this.#sendRefreshedToken();
   }
   /** Stops reconnecting. An open connection first completes the pending sends; without one they are rejected. */
   close(code = CLOSE_NORMAL, reason = "") {
@@ -747,9 +749,18 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
     };
     void blob.arrayBuffer().then((buffer) => message.frame = encodeData(buffer), recordError).then(() => this.#flushBuffer());
   }
+  #sendRefreshedToken() {
+    const { transport, accepted } = this.#connection ?? {};
+    if (this.#refreshedToken === void 0 || !accepted?.refreshesToken || this.#hasSentClose || this.#transfer.isSwitching) return;
+    transport?.send(encodeToken(this.#refreshedToken));
+  }
+  #openConnection(target, listener) {
+    this.#refreshedToken = void 0;
+    return this.#dialer.openConnection(target, listener);
+  }
   #startAttempt() {
     const target = { sessionId: this.#sessionId, cursor: this.#cursor.encode() };
-    this.#connection = this.#dialer.openConnection(target, (event) => this.#handleEvent(event));
+    this.#connection = this.#openConnection(target, (event) => this.#handleEvent(event));
     this.#timer = setTimeout(() => this.#abortConnection("connect timeout"), this.#settings.connectTimeoutMs);
   }
   /** Takes the events of the current connection. */
@@ -836,6 +847,7 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
     clearTimeout(this.#timer);
     connection.accepted = { time: performance.now(), maxFrameSize: welcome.max_frame_size, refreshesToken: welcome.refreshes_token };
     this.#startLivenessChecks(connection);
+    this.#sendRefreshedToken();
     this.#flushBuffer();
     if (hasExpired) this.emitEvent("expire", {});
     if (this.readyState === _RoomSocket.OPEN) this.emitEvent("open", { resumed: welcome.resumed, replayed });
@@ -851,6 +863,7 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
     this.#buffer.requeueForSameSocket();
     this.#cursor = new Cursor(welcome.connection);
     candidate.transport?.send(encodeSwitch(endPayload, welcome.max_frame_size));
+    this.#sendRefreshedToken();
     this.#flushBuffer();
     this.#raiseEpoch(welcome.epoch);
     for (const event of heldEvents) candidate.listener?.(event);

@@ -1,5 +1,5 @@
 import { Backoff } from "./backoff.js";
-import { Dialer, type Connection, type ConnectionEvent } from "./connection.js";
+import { Dialer, type Connection, type ConnectionEvent, type DialTarget } from "./connection.js";
 import { SendError } from "./errors.js";
 import { RoomEventTarget } from "./events.js";
 import { listProtocols } from "./handshake.js";
@@ -49,6 +49,8 @@ export class RoomSocket extends RoomEventTarget {
   #sessionId?: string;
   /** That of the last connection that was accepted. */
   #cursor = new Cursor();
+  /** Set if it is newer than the token of the last attempt, whose connection must then send it first. */
+  #refreshedToken?: string;
   #epoch = 0;
   #requestedClose?: CloseStatus;
   #isClosed = false;
@@ -65,7 +67,7 @@ export class RoomSocket extends RoomEventTarget {
     this.#dialer = new Dialer(url, protocols, this.#settings);
     this.#transfer = new Transfer(
       {
-        openCandidate: (ticket, listener) => this.#dialer.openConnection({ sessionId: this.#sessionId, ticket }, listener),
+        openCandidate: (ticket, listener) => this.#openConnection({ sessionId: this.#sessionId, ticket }, listener),
         completeTransfer: (result) => this.#runHandler(() => this.#switchConnection(result)),
         failTransfer: (reason) => this.#abortConnection(reason),
         handleUpgradeEnd: () => this.#flushBuffer(),
@@ -129,15 +131,15 @@ export class RoomSocket extends RoomEventTarget {
 
   /**
    * Presents the result of the function `options.token` on the open connection, so that the room sees its claims before
-   * any later message. Without such a connection it does nothing, because the next attempt calls that function.
+   * any later message. During an attempt, it follows the welcome. Between attempts this does nothing, because each calls that function.
    * The socket also does this by itself, when the gateway asks before an expiry.
    */
   async refreshToken(): Promise<void> {
     const getToken = this.#settings.token;
-    if (typeof getToken !== "function" || !this.#connection?.accepted?.refreshesToken) return;
-    const token = await getToken();
-    const { transport, accepted } = this.#connection ?? {};
-    if (accepted?.refreshesToken && !this.#hasSentClose && !this.#transfer.isSwitching) transport?.send(protocol.encodeToken(token));
+    const connection = this.#connection;
+    if (typeof getToken !== "function" || !connection || (connection.accepted && !connection.accepted.refreshesToken)) return;
+    this.#refreshedToken = await getToken();
+    this.#sendRefreshedToken();
   }
 
   /** Stops reconnecting. An open connection first completes the pending sends; without one they are rejected. */
@@ -166,9 +168,20 @@ export class RoomSocket extends RoomEventTarget {
       .then(() => this.#flushBuffer());
   }
 
+  #sendRefreshedToken(): void {
+    const { transport, accepted } = this.#connection ?? {};
+    if (this.#refreshedToken === undefined || !accepted?.refreshesToken || this.#hasSentClose || this.#transfer.isSwitching) return;
+    transport?.send(protocol.encodeToken(this.#refreshedToken));
+  }
+
+  #openConnection(target: DialTarget, listener: (event: ConnectionEvent) => void): Connection {
+    this.#refreshedToken = undefined;
+    return this.#dialer.openConnection(target, listener);
+  }
+
   #startAttempt(): void {
     const target = { sessionId: this.#sessionId, cursor: this.#cursor.encode() };
-    this.#connection = this.#dialer.openConnection(target, (event) => this.#handleEvent(event));
+    this.#connection = this.#openConnection(target, (event) => this.#handleEvent(event));
     this.#timer = setTimeout(() => this.#abortConnection("connect timeout"), this.#settings.connectTimeoutMs);
   }
 
@@ -263,6 +276,7 @@ export class RoomSocket extends RoomEventTarget {
     clearTimeout(this.#timer);
     connection.accepted = { time: performance.now(), maxFrameSize: welcome.max_frame_size, refreshesToken: welcome.refreshes_token };
     this.#startLivenessChecks(connection);
+    this.#sendRefreshedToken();
     this.#flushBuffer();
     if (hasExpired) this.emitEvent("expire", {});
     if (this.readyState === RoomSocket.OPEN) this.emitEvent("open", { resumed: welcome.resumed, replayed });
@@ -279,6 +293,7 @@ export class RoomSocket extends RoomEventTarget {
     this.#buffer.requeueForSameSocket();
     this.#cursor = new Cursor(welcome.connection);
     candidate.transport?.send(protocol.encodeSwitch(endPayload, welcome.max_frame_size));
+    this.#sendRefreshedToken();
     this.#flushBuffer();
     this.#raiseEpoch(welcome.epoch);
     for (const event of heldEvents) candidate.listener?.(event);

@@ -62,6 +62,35 @@ test("a candidate has the next URL, a fresh token, the next attempt number and t
   assert.equal(client.socket.url, url(1));
 });
 
+for (const isWelcomeFirst of [false, true]) {
+  test(`a token that is refreshed ${isWelcomeFirst ? "after" : "before"} a candidate's welcome is repeated after the switch`, async (t) => {
+    let tokenCount = 0;
+    const client = await openFakeSocket(t, { token: () => String(++tokenCount) });
+    client.transports[0].receiveWelcome({ refreshes_token: true });
+    const { old, candidate } = await requestTransfer(client);
+    const welcomeFields = { transferred: true, refreshes_token: true };
+    if (isWelcomeFirst) candidate.receiveWelcome(welcomeFields);
+    await client.socket.refreshToken();
+    client.socket.send("edit").catch(() => {});
+    if (!isWelcomeFirst) candidate.receiveWelcome(welcomeFields);
+    old.receiveMessages("x");
+    assert.deepEqual(candidate.sent, ["s", "r3", "medit"]);
+
+    const nextTransfer = await requestTransfer(client);
+    completeTransfer(nextTransfer, welcomeFields);
+    assert.deepEqual(nextTransfer.candidate.sent, ["s", "medit"], "its upgrade had a later token");
+  });
+}
+
+test("a token that is refreshed during an upgrade follows the welcome", async (t) => {
+  let tokenCount = 0;
+  const client = await openFakeSocket(t, { token: () => String(++tokenCount) });
+  await client.socket.refreshToken();
+  client.socket.send("edit").catch(() => {});
+  client.transports[0].receiveWelcome({ refreshes_token: true });
+  assert.deepEqual(client.transports[0].sent, ["r2", "medit"]);
+});
+
 test("output keeps its order if the welcome precedes the last message", async (t) => {
   const { client, old, candidate } = await startTransfer(t);
   old.receiveMessages("m1");
