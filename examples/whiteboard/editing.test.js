@@ -326,7 +326,6 @@ test("a message of spaces is not sent, and a long item wraps", async (t) => {
   assert.ok((await local.locator(ITEM).boundingBox()).height > 2 * lineHeight);
 });
 
-// This is an expected failure: see journal/bugs/whiteboard-page-loses-or-doubles-text.md. A fix expects "keep word".
 /** Each page deletes its range of "keep one word" without having seen the other's deletion, and `local` stays offline. */
 async function deleteConcurrently(t, localRange, remoteRange) {
   const board = await openBoard(t, "keep one word");
@@ -358,6 +357,20 @@ test("text that two pages delete and restore concurrently returns once", async (
   await waitForText(NOTE, "keep one! word");
   await local.getByText("Saved", { exact: true }).waitFor();
   assert.equal((await readEntry(NOTE)).text, "keep one! word");
+});
+
+test("adjacent words that two pages delete and restore in turn keep their order", async (t) => {
+  const { local, remote, waitForText } = await openBoard(t, "keep one word!");
+  for (const [page, expected] of [[local, "keep word!"], [remote, "keep !"]]) {
+    await selectRange(page, NOTE, 5, 9);
+    await page.keyboard.press("Backspace");
+    await waitForText(NOTE, expected);
+  }
+  await local.keyboard.press("ControlOrMeta+z");
+  await waitForText(NOTE, "keep one !");
+  await remote.keyboard.press("ControlOrMeta+z");
+  assert.equal(await remote.inputValue(NOTE), "keep one word!");
+  await waitForText(NOTE, "keep one word!");
 });
 
 test("undo changes only the focused text", async (t) => {

@@ -12,6 +12,7 @@
 | On a silently stalled connection, the page gave no warning for 30 s. | Only a closed socket counted as a reason. | It warns once changes have had no answer for 3 s. |
 | A message of spaces was sent, and a long checklist item was one cut line. | Only an empty input was refused, and an item was an `input`. | Blank text is dropped, and an item is a `textarea` that grows to 10 lines. |
 | A word that two pages had deleted concurrently returned twice if both undid that. | Each restored it with new IDs, and only its own history knew which characters those replaced. | The entry's `restoredIds` stores that, and a merge keeps one character per original ID. |
+| Adjacent words that two pages deleted and restored in turn changed order. | Both had the same predecessors, and the later restoration went first. | The original IDs order such text. That is right if one page typed it in sequence; any other case would need tombstones. |
 
 Telling a page that its deletion had no effect was rejected: the user who deleted second could then not undo at all.
 

@@ -4,6 +4,9 @@ const MAX_STEP_COUNT = 100;
 
 const listOriginalIds = (characters) => characters.map(({ originalId }) => originalId);
 
+const decodeIdSet = (runs) =>
+  new Set(runs.flatMap(([firstId, count]) => Array.from({ length: count }, (_, offset) => firstId + offset)));
+
 /** The input types whose consecutive events at one caret position are undone together. */
 const COALESCED_INPUT_TYPES = ["insertText", "insertCompositionText", "deleteContentBackward", "deleteContentForward"];
 
@@ -54,13 +57,14 @@ export class TextHistory {
       caretIndex = start + restored.length;
     };
     while (inverseStep.length === 0 && source.length > 0) {
-      for (const { insertedIds, deleted, predecessorRuns } of source.pop().reverse()) {
+      for (const edit of source.pop().reverse()) {
+        const { insertedIds, deleted } = edit;
         for (const [start, end] of this.#findRanges(characters, insertedIds).reverse()) replaceRange(start, end, []);
         if (deleted.length === 0) continue;
         // Another page may have deleted and restored some of them too.
         const indexes = new Map(listOriginalIds(characters).map((id, index) => [id, index]));
         const insertions = new Map();
-        let index = this.#findLastInRuns(characters, predecessorRuns) + 1;
+        let index = this.#findRestorationIndex(characters, edit);
         for (const character of deleted) {
           if (indexes.has(character.originalId)) index = indexes.get(character.originalId) + 1;
           else if (insertions.has(index)) insertions.get(index).push(character);
@@ -80,6 +84,7 @@ export class TextHistory {
       insertedIds: new Set(listOriginalIds(result.slice(start, start + codePoints.length))),
       deleted: characters.slice(start, end),
       predecessorRuns: start < end ? encodeIds(listOriginalIds(characters.slice(0, start))) : [],
+      successorRuns: start < end ? encodeIds(listOriginalIds(characters.slice(end))) : [],
     };
   }
 
@@ -94,9 +99,16 @@ export class TextHistory {
     return ranges;
   }
 
-  /** Returns the index of the last of `characters` whose original ID is in `runs`, or -1. */
-  #findLastInRuns(characters, runs) {
-    const ids = new Set(runs.flatMap(([firstId, count]) => Array.from({ length: count }, (_, offset) => firstId + offset)));
-    return characters.findLastIndex((character) => ids.has(character.originalId));
+  /**
+   * Returns the index in `characters` at which `deleted` returns: after its predecessors. Text that another page has
+   * restored there has no known order with it, so the original IDs decide, which is right for text typed in sequence.
+   */
+  #findRestorationIndex(characters, { deleted, predecessorRuns, successorRuns }) {
+    const [predecessorIds, successorIds] = [decodeIdSet(predecessorRuns), decodeIdSet(successorRuns)];
+    const isEarlier = ({ id, originalId }) =>
+      id !== originalId && originalId < deleted[0].originalId && !successorIds.has(originalId);
+    let index = characters.findLastIndex(({ originalId }) => predecessorIds.has(originalId)) + 1;
+    while (index < characters.length && isEarlier(characters[index])) index++;
+    return index;
   }
 }
