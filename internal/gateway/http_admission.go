@@ -26,6 +26,7 @@ func (c *httpConn) serveRequest() {
 		w.authorizationCount++
 		w.loop.Go(func() { err = w.config.Authorize(c.room, c.request, c.forwarded) }, func() {
 			w.authorizationCount--
+			c.authorizedAt = w.loop.Now()
 			c.admitRequest(err)
 		})
 	}

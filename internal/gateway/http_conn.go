@@ -63,6 +63,7 @@ type exchange struct {
 	window          deflate.Window // set with the response to the upgrade
 	subprotocol     string
 	settings        protocol.TypeSettings // set on admission
+	authorizedAt    env.Instant           // the start of forwarded.TokenLifetime
 	queuedAt        env.Instant           // in stream.waitingJoins
 	body            httpwire.BodyDecoder
 	bodyStartTime   env.Instant

@@ -90,15 +90,15 @@ func (c *httpConn) applyToken(s *socket) {
 		state.record = c.ensureRecord()
 	}
 	s.token = new(state)
-	s.setTokenLifetime(request.TokenLifetime)
+	s.setTokenLifetime(c.authorizedAt, request.TokenLifetime)
 }
 
-// setTokenLifetime takes zero for an anonymous socket.
-func (s *socket) setTokenLifetime(lifetime time.Duration) {
+// setTokenLifetime takes the time of the verification, which a join can follow by joinTimeout. lifetime is zero for an anonymous socket.
+func (s *socket) setTokenLifetime(verificationTime env.Instant, lifetime time.Duration) {
 	t, w := s.token, s.stream.worker
 	t.stopTimer()
 	if lifetime != 0 && (t.isAskable || w.config.CloseExpiredSockets) {
-		t.expiryTime = w.loop.Now().Add(lifetime)
+		t.expiryTime = verificationTime.Add(lifetime)
 		s.scheduleTokenCheck()
 	}
 }
@@ -114,7 +114,7 @@ func (t *tokenState) stopTimer() {
 // scheduleTokenCheck halves the remaining time, so a client whose issuer fails, or which has cached its token, is asked again.
 func (s *socket) scheduleTokenCheck() {
 	t, loop := s.token, s.stream.worker.loop
-	delay := t.expiryTime.Sub(loop.Now())
+	delay := max(0, t.expiryTime.Sub(loop.Now()))
 	if t.isAskable {
 		untilClaim := delay - auth.MaxClockSkew
 		delay = min(delay, max(untilClaim-tokenRequestLead, untilClaim/2, min(minTokenRequestInterval, max(delay/2, time.Second))))
@@ -237,7 +237,7 @@ func (s *socket) completeRefresh(request *protocol.Request, err error, accepted 
 	default:
 		t.isAskable = true
 		t.lacksNewerToken = s.stream.worker.loop.Now().Add(request.TokenLifetime) < t.expiryTime.Add(time.Second)
-		s.setTokenLifetime(request.TokenLifetime)
+		s.setTokenLifetime(s.stream.worker.loop.Now(), request.TokenLifetime)
 		if t.record != nil || request.ClaimsDigest != t.claimsDigest { // Otherwise the room need not wake.
 			t.claimsDigest = request.ClaimsDigest
 			s.appendFrameEvent(protocol.Event{IsVolatile: true, Binary: true, Request: request}, accepted)

@@ -47,6 +47,26 @@ func TestSessionIsAskedForATokenUntilItExpires(t *testing.T) {
 	assert.Equal(t, closeTokenExpired.reason, client.reason)
 }
 
+func TestWaitOfAJoinCountsAgainstItsTokenLifetime(t *testing.T) {
+	c := startDocumentCluster(t, Config{})
+	c.host.isHolding = true
+	c.openSockets(testRoom, maxPendingOpens)
+	client := c.dialSocket(testRoom+"?roomd_attempt=1&roomd_features=transfer,refresh&token="+signClaims(t, nil), subprotocol.Name)
+	c.RunFor(8 * time.Second)
+	require.False(t, client.isOpen)
+	c.host.isHolding = false
+	a := c.host.getLastAttachment()
+	var accepts []protocol.Output
+	for index := range a.events {
+		accepts = append(accepts, protocol.Output{Kind: protocol.OutputAccept, Socket: a.getSocket(index)})
+	}
+	a.commitEvents(accepts...)
+	c.RunFor(10*time.Minute + 20*time.Second)
+	require.False(t, client.isClosed())
+	c.RunFor(4 * time.Second)
+	assert.Equal(t, closeTokenExpired.reason, client.reason)
+}
+
 func TestNewClaimsReachTheRoomBetweenItsFrames(t *testing.T) {
 	c := startDocumentCluster(t, Config{})
 	client := c.openRefreshingSession(t)
