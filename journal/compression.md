@@ -66,6 +66,18 @@ I ran all gateway tests with every client offering compression. That found two d
 
 The other failures in that run were tests that block a connection with a repeated byte, which no longer fills it.
 
+## Node's built-in WebSocket
+
+In a rolling restart of gateways, 3 of 14 transfers of a TypeScript client with large messages ended with 1006, although the gateway had sent `x` and its Close frame.
+That client used Node's own WebSocket, undici. It inflates asynchronously, and reports 1006 as soon as TCP ends, without parsing the rest.
+With 20 replies of 2 KB or 200 KB directly before a close, all 40 sockets on Node 22.22 and 24.16 lost replies and the close code. Without compression, none of 20 did on Node 22.
+
+| Option | Result |
+|---|---|
+| End TCP only after the client's Close frame, or a timeout | Not built. It would protect any such client, but a closed socket would have to keep parsing input, and a gateway's exit would have to wait. |
+| Tell users to install `ws` | Programs that worked with 0.5.0 would still break. |
+| **Decline the offer of the user agents `node` and `undici`** | They behave as with 0.5.0, and get no compression. A client that sets another `User-Agent`, or whose proxy does, is not recognized. |
+
 ## What was tested against
 
 The tests use Chromium, `ws`, y-websocket, Hocuspocus, gorilla and coder/websocket. Python's `websockets` passed once, with every value of `server_max_window_bits`.

@@ -27,10 +27,16 @@ type socketCompression struct {
 
 // negotiateCompression sets c.window from the request's offer of permessage-deflate, and returns the answer to that.
 func (c *httpConn) negotiateCompression() (extensions string) {
-	if !c.worker.config.DisableCompression {
+	if !c.worker.config.DisableCompression && !losesCompressedOutput(c.request.UserAgent()) {
 		c.window, extensions = deflate.Negotiate(c.request.Header)
 	}
 	return extensions
+}
+
+// losesCompressedOutput recognizes the WebSocket that is built into Node. It inflates asynchronously, and at the end of the
+// TCP stream discards what it has yet to parse: the last messages, a transfer's end and the Close frame. See journal/compression.md.
+func losesCompressedOutput(userAgent string) bool {
+	return userAgent == "node" || userAgent == "undici"
 }
 
 func (c *httpConn) hasCompression() bool { return c.window != deflate.NoWindow }

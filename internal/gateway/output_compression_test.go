@@ -142,6 +142,16 @@ func TestOutputIsNotCompressedWithoutAGain(t *testing.T) {
 	}
 }
 
+func TestOfferOfNodesBuiltInWebSocketIsDeclined(t *testing.T) {
+	c := startCluster(t, Config{})
+	for userAgent, isAccepted := range map[string]bool{"node": false, "undici": false, "Mozilla/5.0": true, "nodes": true} {
+		fields := "\r\nUser-Agent: " + userAgent + "\r\n" + deflate.HeaderName + ": " + deflate.BrowserOffer + "\r\n\r\n"
+		response := c.sendRaw(strings.Replace(upgradeHead, "\r\n\r\n", fields, 1)).received
+		require.Contains(t, response, "HTTP/1.1 101")
+		assert.Equal(t, isAccepted, strings.Contains(response, "permessage-deflate"), userAgent)
+	}
+}
+
 func TestQueuedMessagesAreCompressedConcurrently(t *testing.T) {
 	c := startCluster(t, Config{})
 	alice := c.openCompressingSocket(testRoom)
