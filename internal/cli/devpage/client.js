@@ -170,6 +170,7 @@ function listProtocols(protocols) {
 }
 
 // sdk/js/src/connection.ts
+var CONNECTING = 0;
 var Connection = class {
   /** The URL without the parameters that the client adds. Set once its provider has returned. */
   url;
@@ -237,6 +238,7 @@ var Dialer = class {
     transport.onerror = (event) => {
       const error = "error" in event ? event.error : new Error("the WebSocket connection failed");
       connection.listener?.({ kind: "error", error });
+      if (transport.readyState === CONNECTING) connection.listener?.({ kind: "close", status: { code: CLOSE_ABNORMAL, reason: "" } });
     };
     transport.onclose = ({ code, reason }) => connection.listener?.({ kind: "close", status: { code, reason } });
     connection.listener({ kind: "upgrade-start" });

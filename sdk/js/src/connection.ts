@@ -3,6 +3,8 @@ import type { Settings, UrlProvider, UrlSource } from "./options.js";
 import * as protocol from "./protocol.js";
 import type { CloseStatus } from "./types.js";
 
+const CONNECTING = 0;
+
 export type ConnectionEvent =
   | { kind: "upgrade-start" | "upgrade-end" }
   | { kind: "message"; data: string | ArrayBuffer }
@@ -93,6 +95,8 @@ export class Dialer {
     transport.onerror = (event) => {
       const error = "error" in event ? event.error : new Error("the WebSocket connection failed");
       connection.listener?.({ kind: "error", error });
+      // After a failed upgrade, the WebSocket of Node 22 stays CONNECTING and never fires "close".
+      if (transport.readyState === CONNECTING) connection.listener?.({ kind: "close", status: { code: protocol.CLOSE_ABNORMAL, reason: "" } });
     };
     transport.onclose = ({ code, reason }) => connection.listener?.({ kind: "close", status: { code, reason } });
     connection.listener({ kind: "upgrade-start" });

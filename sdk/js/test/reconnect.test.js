@@ -138,3 +138,11 @@ test("a volatile message keeps its order, has no number, and is dropped while di
   await Promise.all([firstSend, secondSend]);
   assert.deepEqual([client.transports[0].sent, client.socket.bufferedAmount], [["mfirst", "vcursor", "msecond"], 0]);
 });
+
+test("a failed upgrade that fires only an error, as in Node 22, is retried after the backoff", async (t) => {
+  const client = await openFakeSocket(t);
+  client.transports[0].readyState = 0;
+  client.transports[0].onerror({});
+  await client.advanceTime(100);
+  assert.deepEqual([client.events.reconnecting.map((event) => event.code), client.transports.length], [[1006], 2]);
+});
