@@ -67,10 +67,11 @@ func (w *worker) updateMirrors(now env.Instant) {
 }
 
 // needsMirror keeps a mirror while it saves packets, because the queue would return without it.
+// Without a queue at the gateway, a late link is probably the fault of its host, which copies would only burden.
 func (h *hostLink) needsMirror(now env.Instant) bool {
 	policy := &h.worker.overload
 	return policy.HasLongQueue() || policy.IsSavingPackets() && now < h.mirror.endTime ||
-		h.isLagging(now, laggingHostThreshold) || h.link.GetCopyLead() > laggingHostThreshold
+		policy.HasQueue() && h.isLagging(now, laggingHostThreshold) || h.link.GetCopyLead() > laggingHostThreshold
 }
 
 // recordMirroredLinks logs the first mirror, the end of the last, and each time that their number passes half of the links.

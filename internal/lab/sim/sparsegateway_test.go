@@ -133,12 +133,18 @@ func stallRoutes(c *countedCluster, gateway *machine, share float64, duration ti
 	c.world.RunFor(duration)
 }
 
+// With the short round trip, only the late links are mirrored. With the long one, a planned move has time for only one attach.
 func TestStalledRoutesOfADegradedGatewayCloseNoSocketInADeploy(t *testing.T) {
-	runSparseGatewayScenario(t, 27*time.Second, func(c *countedCluster, gateway *machine) {
-		addRoundTrip(100*time.Millisecond)(c, gateway.physicalName)
-		c.world.RunFor(4 * time.Second)
-		addRoundTrip(600*time.Millisecond)(c, gateway.physicalName)
-		c.world.RunFor(2 * time.Second)
-		stallRoutes(c, gateway, 0.1, 21*time.Second)
-	})
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{100 * time.Millisecond, 600 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			runSparseGatewayScenario(t, 27*time.Second, func(c *countedCluster, gateway *machine) {
+				addRoundTrip(100*time.Millisecond)(c, gateway.physicalName)
+				c.world.RunFor(4 * time.Second)
+				addRoundTrip(roundTrip)(c, gateway.physicalName)
+				c.world.RunFor(2 * time.Second)
+				stallRoutes(c, gateway, 0.1, 21*time.Second)
+			})
+		})
+	}
 }
