@@ -265,6 +265,8 @@ type LeaderReport struct {
 	Leaders []ShardLeader
 	// ExhaustedShards lists the queried shards in which every quorum includes a disk without space.
 	ExhaustedShards []ShardID
+	// AnnouncesLeaderships says that the store also sends a report on this link, without a query, whenever it gains a leadership.
+	AnnouncesLeaderships bool
 }
 
 func (*LeaderReport) Type() MessageType { return TypeLeaderReport }
@@ -273,6 +275,9 @@ func (m *LeaderReport) VisitFields(c *wire.Codec) {
 	wire.List(c, &m.Leaders)
 	if c.HasMore() {
 		wire.ListFunc(c, &m.ExhaustedShards, wire.Uint)
+	}
+	if c.HasMore() {
+		wire.Bool(c, &m.AnnouncesLeaderships)
 	}
 }
 

@@ -50,7 +50,7 @@ func (h clientHandler) OnMessage(l *link.Link, message protocol.Message) {
 	case *protocol.StoreRequest:
 		h.handleRequest(l, message)
 	case *protocol.LeaderQuery:
-		h.reportLeaders(l, message)
+		l.Send(h.buildLeaderReport(message.Shards))
 	case *protocol.RecoveryList:
 		if h.isOwnCluster(l) {
 			h.replicas.AddForcedRecoveries(message.Recoveries)
@@ -66,7 +66,7 @@ func (s *Store) addAcknowledgedCommits(commits *protocol.AcknowledgedCommits) {
 	}
 }
 
-func (clientHandler) OnClose(*link.Link, error) {}
+func (h clientHandler) OnClose(l *link.Link, _ error) { h.announcer.links.Remove(l) }
 
 func (s *Store) handleRequest(l *link.Link, message *protocol.StoreRequest) {
 	// A link that was accepted before this store joined a cluster may be another cluster's.
@@ -196,9 +196,9 @@ func (s *Store) sendResult(r request, result protocol.Result) {
 	s.reply = protocol.StoreReply{}
 }
 
-func (s *Store) reportLeaders(l *link.Link, query *protocol.LeaderQuery) {
-	report := protocol.LeaderReport{Leaders: make([]protocol.ShardLeader, len(query.Shards))}
-	for index, shard := range query.Shards {
+func (s *Store) buildLeaderReport(shards []protocol.ShardID) *protocol.LeaderReport {
+	report := &protocol.LeaderReport{Leaders: make([]protocol.ShardLeader, len(shards)), AnnouncesLeaderships: true}
+	for index, shard := range shards {
 		report.Leaders[index] = protocol.ShardLeader{Shard: shard, Leader: s.replicas.GetLeader(shard)}
 		if s.leaders[shard] != nil {
 			report.Leaders[index].Term = s.replicas.GetTerm(shard)
@@ -207,5 +207,5 @@ func (s *Store) reportLeaders(l *link.Link, query *protocol.LeaderQuery) {
 			report.ExhaustedShards = append(report.ExhaustedShards, shard)
 		}
 	}
-	l.Send(&report)
+	return report
 }

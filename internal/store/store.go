@@ -51,6 +51,7 @@ type Store struct {
 	loader       loader
 	activator    activator
 	pruner       pruner
+	announcer    announcer
 	// backupExports and copyExports count the snapshots that commands and hosts are reading.
 	backupExports, copyExports exportLimit
 	backups                    *backuptable.Table
@@ -74,6 +75,7 @@ func Start(loop env.Loop, config Config) (*Store, error) {
 	config.setDefaults()
 	s := &Store{loop: loop, config: config, metrics: newMetrics(config.Metrics), leaders: map[protocol.ShardID]*leader{}}
 	s.proposer.store, s.loader.store, s.pruner.store = s, s, s
+	s.announcer.store = s
 	s.largeCommits.initialize(s)
 	s.backupExports.maxCount, s.copyExports.maxCount = maxExports, maxCopyExports
 	s.activator = activator{store: s, hostLinks: map[protocol.Incarnation]*link.Link{}}
@@ -244,6 +246,9 @@ func (s *Store) acceptLink(l *link.Link) link.Handler {
 		return &exportHandler{clientHandler: clientHandler{s}, limit: &s.copyExports}
 	case role == protocol.RoleHost || role == protocol.RoleController:
 		l.RelaxKeepalives()
+		if l.Class() == protocol.ClassData {
+			s.announcer.links.Add(l)
+		}
 		return clientHandler{s}
 	case role == protocol.RoleAdmin && s.isOwnCluster(l):
 		return &adminHandler{exportHandler: exportHandler{clientHandler: clientHandler{s}, limit: &s.backupExports}}
@@ -295,6 +300,7 @@ func (m stateMachine) OnLeadershipChange(shard protocol.ShardID, isLeader bool) 
 	}
 	if isLeader {
 		s.leaders[shard] = newLeader(s, shard)
+		s.announcer.announceLeadership(shard)
 	}
 	s.metrics.ledShards.Set(float64(len(s.leaders)))
 }

@@ -20,6 +20,9 @@ const (
 	laggingQueryWait = 400 * time.Millisecond
 	// laggingQueueDelay is above the queue that flow control keeps in front of a busy store.
 	laggingQueueDelay = 2 * flow.TargetDelay
+	// replicaQueryInterval is the least time between the queries of a store that announces its leaderships, unless it gets
+	// the shard's commands or no store does. Its answers then only show that it is reachable, and whether the shard has a leader.
+	replicaQueryInterval = maxQueryInterval - queryInterval
 )
 
 var errAddressChanged = errors.New("the view lists the store at another address")
@@ -41,8 +44,12 @@ type connection struct {
 	replyWait *replyWait
 	// One query at a time is unanswered, so a slow store gets fewer.
 	isQueryDeferred, isQueryUnanswered bool
+	// isQueryUrgent says that replicaQueryInterval does not apply to the next query.
+	isQueryUrgent bool
 	// queryWait is how long the current query has been unanswered on an established link, counted like replyWait.
 	queryWait time.Duration
+	// nextReplicaQueryTime is replicaQueryInterval after the last report, if the store announces its leaderships.
+	nextReplicaQueryTime env.Instant
 }
 
 // replyWait is how long a store has sent no message while it was queried. Each query adds
@@ -109,12 +116,13 @@ func (c *connection) sendRequest(request *Request) {
 	}
 }
 
-// queryLeader adds id to the query that is sent at the end of this loop iteration.
-func (c *connection) queryLeader(id protocol.ShardID) {
+// queryLeader adds id to the next query. That is sent at the end of this loop iteration, if it is due.
+func (c *connection) queryLeader(id protocol.ShardID, isUrgent bool) {
 	if !slices.Contains(c.query.Shards, id) {
 		c.query.Shards = append(c.query.Shards, id)
 	}
-	if !c.isQueryDeferred {
+	c.isQueryUrgent = c.isQueryUrgent || isUrgent
+	if !c.isQueryDeferred && c.isQueryDue() {
 		c.isQueryDeferred = true
 		c.client.loop.Defer(func() {
 			c.isQueryDeferred = false
@@ -122,6 +130,11 @@ func (c *connection) queryLeader(id protocol.ShardID) {
 			c.sendQuery()
 		})
 	}
+}
+
+// isQueryDue is also true while a query is unanswered, so that its wait is counted.
+func (c *connection) isQueryDue() bool {
+	return c.isQueryUrgent || c.isQueryUnanswered || c.client.loop.Now() >= c.nextReplicaQueryTime
 }
 
 func (c *connection) extendReplyWait() {
@@ -135,8 +148,9 @@ func (c *connection) extendReplyWait() {
 }
 
 func (c *connection) sendQuery() {
-	if !c.isQueryUnanswered && len(c.query.Shards) > 0 {
+	if !c.isQueryUnanswered && len(c.query.Shards) > 0 && c.isQueryDue() {
 		c.link.Send(&c.query)
+		c.isQueryUrgent = false
 		c.query.Shards, c.isQueryUnanswered = c.query.Shards[:0], true
 	}
 	if c.isQueryUnanswered {
@@ -174,6 +188,9 @@ func (c *connection) OnMessage(l *link.Link, message protocol.Message) {
 	case *protocol.LeaderReport:
 		c.isQueryUnanswered = false
 		c.queryWait = 0
+		if message.AnnouncesLeaderships {
+			c.nextReplicaQueryTime = c.client.loop.Now().Add(replicaQueryInterval)
+		}
 		c.sendQuery()
 		for _, report := range message.Leaders {
 			if s := c.client.shards[report.Shard]; s != nil {

@@ -205,8 +205,17 @@ func (s *shard) queryLeaderIfDue(now env.Instant) {
 		s.queryTime = now.Add(s.getQueryInterval(now))
 	}
 	for _, store := range s.listQueryTargets() {
-		s.client.getConnection(store, protocol.ClassData).queryLeader(s.id)
+		s.client.getConnection(store, protocol.ClassData).queryLeader(s.id, s.isQueryUrgent(store, now))
 	}
+}
+
+// isQueryUrgent reports whether the query of store is exempt from replicaQueryInterval. The leader's query measures its
+// delay, which a takeover explains. The first queries without a leader find one that has refused a command and still leads.
+func (s *shard) isQueryUrgent(store protocol.NodeID, now env.Instant) bool {
+	if s.leader == "" {
+		return s.queryDelay < s.getQueryInterval(now)
+	}
+	return store == s.leader && !s.hasTakeover
 }
 
 // listQueryTargets spares a degraded replica while another one answers, which names it if it leads. After the loss of

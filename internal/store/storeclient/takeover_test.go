@@ -50,3 +50,23 @@ func TestDegradedReplicaIsQueriedOnlyIfItMayLead(t *testing.T) {
 		})
 	}
 }
+
+func TestReplicaThatAnnouncesLeadershipsGetsFewerQueriesAndIsStillFoundUnreachable(t *testing.T) {
+	f := newFixture(t, 1)
+	for _, store := range f.stores {
+		store.AnnouncesLeaderships = true
+	}
+	f.submitCommit()
+	f.waitForCommits(time.Second)
+	f.processes[0].Pause()
+	f.submitCommit()
+	f.world.RunFor(time.Second)
+	assert.InDelta(t, 6, f.stores[1].QueryCount, 1)
+	assert.Equal(t, []protocol.NodeID{"store-0"}, f.client.ListUnreachableStores())
+
+	f.processes[1].Pause()
+	f.world.RunFor(700 * time.Millisecond)
+	assert.Equal(t, []protocol.NodeID{"store-0", "store-1"}, f.client.ListUnreachableStores())
+	f.stores[2].Term = 2 // The queries also replace a lost announcement.
+	f.waitForCommits(250 * time.Millisecond)
+}

@@ -33,6 +33,8 @@ var errDropped = errors.New("storetest: dropped a message")
 type Store struct {
 	// QueryCount counts the received leader queries.
 	QueryCount int
+	// AnnouncesLeaderships is the flag of each report. The store sends no announcement.
+	AnnouncesLeaderships bool
 	// Latency delays each request. Lowering it can reorder the requests in progress.
 	Latency time.Duration
 	// Intercept, unless it is nil, chooses the action for each request, resends included.
@@ -175,7 +177,7 @@ func (s *Store) reportLeaders(l *link.Link, query *protocol.LeaderQuery) {
 	if s.Term != 0 {
 		leader = s.member.ID
 	}
-	var report protocol.LeaderReport
+	report := protocol.LeaderReport{AnnouncesLeaderships: s.AnnouncesLeaderships}
 	for _, shard := range query.Shards {
 		report.Leaders = append(report.Leaders, protocol.ShardLeader{Shard: shard, Leader: leader, Term: s.Term})
 	}
