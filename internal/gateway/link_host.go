@@ -39,6 +39,8 @@ type hostLink struct {
 	confirmation confirmationTracker
 	permitPeer   admission.Peer
 	mirror       linkMirror
+	// unwrittenAttachCount counts the calls of [attachQueue.postponeWrite] since the last [attachQueue.flushLinks].
+	unwrittenAttachCount int
 	// writeIntervals is the last request on link.
 	writeIntervals protocol.WriteIntervals
 

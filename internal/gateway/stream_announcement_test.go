@@ -70,7 +70,7 @@ func (c *idleTakeover) countClients(matches func(*client) bool) (count int) {
 func hasSecondEpochMessage(c *client) bool { return slices.Contains(c.messages, "e2") }
 
 func TestIdleRoomsGetTheEpochMessageOnceAllStreamsHaveAttached(t *testing.T) {
-	const roomCount = 2 * maxIdleAttaches
+	const roomCount = 2 * minIdleWindow
 	c := prepareIdleTakeover(t, roomCount, subprotocol.Name)
 	_, first := c.resumeFirstRoom()
 	c.RunFor(sweepInterval)
@@ -82,7 +82,7 @@ func TestIdleRoomsGetTheEpochMessageOnceAllStreamsHaveAttached(t *testing.T) {
 }
 
 func TestPostponedEpochMessagePrecedesOutput(t *testing.T) {
-	c := prepareIdleTakeover(t, 2*maxIdleAttaches, subprotocol.Name)
+	c := prepareIdleTakeover(t, 2*minIdleWindow, subprotocol.Name)
 	a, viewer := c.resumeFirstRoom()
 	require.False(t, hasSecondEpochMessage(viewer))
 	a.sendOutputs(newBroadcast("edit"))
@@ -93,7 +93,7 @@ func TestPostponedEpochMessagePrecedesOutput(t *testing.T) {
 func TestFrameThatMayCrossAPostponedEpochMessageHasTheHandoffDeadline(t *testing.T) {
 	for name, isMessageSent := range map[string]bool{"before the message": false, "just after the message": true} {
 		t.Run(name, func(t *testing.T) {
-			c := prepareIdleTakeover(t, 4*maxIdleAttaches, subprotocol.Name)
+			c := prepareIdleTakeover(t, 4*minIdleWindow, subprotocol.Name)
 			_, sender := c.resumeFirstRoom()
 			c.RunFor(700 * time.Millisecond)
 			require.False(t, hasSecondEpochMessage(sender))

@@ -41,7 +41,7 @@ func TestTakeoverAttachesRoomsWithWaitingFramesAndThenThoseWithRecentEdits(t *te
 }
 
 func TestIdleStreamsWaitForAWindowThatAFrameOvertakesAndASilentHostCannotBlock(t *testing.T) {
-	const roomCount = 2 * maxIdleAttaches
+	const roomCount = 2 * minIdleWindow
 	c := startCluster(t, Config{})
 	c.RunFor(settleTime)
 	clients := c.openSocketsBesideTestRoom(c.host, roomCount)
@@ -50,8 +50,8 @@ func TestIdleStreamsWaitForAWindowThatAFrameOvertakesAndASilentHostCannotBlock(t
 	c.RunFor(2 * recentEditAge)
 	c.controller.RemoveMember(c.host.ID)
 	c.RunFor(settleTime)
-	assert.GreaterOrEqual(t, len(target.attachments), maxIdleAttaches)
-	assert.LessOrEqual(t, len(target.attachments), maxIdleAttaches+expiredIdleAttaches)
+	assert.GreaterOrEqual(t, len(target.attachments), minIdleWindow)
+	assert.LessOrEqual(t, len(target.attachments), minIdleWindow+minIdleWindow/idleWindowPartCount)
 
 	for _, client := range clients[:100] { // The queue has the first streams of the lost link last.
 		client.sendText("edit")
@@ -60,7 +60,7 @@ func TestIdleStreamsWaitForAWindowThatAFrameOvertakesAndASilentHostCannotBlock(t
 	assert.Equal(t, 100, slicesx.Count(target.attachments, func(a *attachment) bool { return len(a.events) > 0 }))
 	assert.Less(t, len(target.attachments), roomCount)
 
-	c.RunFor(maxIdleAttaches / expiredIdleAttaches * sweepInterval)
+	c.RunFor(idleWindowPartCount * sweepInterval)
 	assert.Len(t, target.attachments, roomCount)
 	target.isHolding = false
 }

@@ -77,11 +77,14 @@ func (w *worker) attachQueuedStreams() (hasMore bool) {
 		if st.state == streamQueued {
 			st.attemptAttach(now)
 			if isIdle && st.state == streamAttaching {
-				w.attachQueue.unansweredCount++
+				w.attachQueue.recordIdleAttach()
 			}
 		}
 	}
-	return w.attachQueue.hasReadyStream()
+	if hasMore = w.attachQueue.hasReadyStream(); !hasMore {
+		w.attachQueue.flushLinks()
+	}
+	return hasMore
 }
 
 func (st *stream) retryAttach(now env.Instant) {
@@ -181,13 +184,18 @@ func (st *stream) sendAttach(host *hostLink, now env.Instant) {
 	host.addStream(st)
 	st.startTicking()
 	st.queueSend() // The send job must be scheduled before the link's flush, or the events need a second packet.
-	host.link.Send(&protocol.Attach{
+	host.link.SendLazily(&protocol.Attach{
 		Room: st.room, Stream: st.id, Attempt: st.attempt, Epoch: st.epoch, View: st.worker.view.Version,
 		PreviousOwner: st.previousOwner, OutputAck: st.acks.outputSeq, End: st.isEnding, Presence: st.takeAttachPresence(),
 	})
 	if len(st.handledFrames) > 0 {
-		host.link.Send(st.handledFrames.buildMessage(st.id))
+		host.link.SendLazily(st.handledFrames.buildMessage(st.id))
 		st.handledFrames.markReplayed()
+	}
+	if len(st.events) == 0 && st.wasEverAttached() && !st.hasPermit() {
+		st.worker.attachQueue.postponeWrite(host)
+	} else {
+		host.link.Flush()
 	}
 }
 

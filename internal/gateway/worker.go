@@ -167,6 +167,7 @@ func (w *worker) setView(view *membership.View) {
 	w.permits.shareMachine(machineLoopCount, getPermitScale(view, self))
 	w.closeSlack.MachineLoopCount = machineLoopCount
 	w.endpoint.SetView(view.View, &w.config.Config)
+	w.attachQueue.resizeWindow(len(view.ListMembers(protocol.RoleHost)))
 	w.planPredials()
 	w.markRemovedBlobHosts()
 	w.checkDownloads(w.loop.Now())
@@ -212,8 +213,8 @@ func (w *worker) sweepSockets() {
 	w.predialHosts(now)
 	w.checkConfirmations(now)
 	w.checkBusyStreams(now)
-	w.releaseIdleAttaches(expiredIdleAttaches)
 	w.sendDueAnnouncements(now)
+	w.releaseIdleAttaches(w.attachQueue.getWindowPartSize())
 	w.permits.expirePermits(now)
 	w.checkDownloads(now)
 	w.checkResponses(now)

@@ -151,8 +151,10 @@ func (s *stream) attachLink(g *gatewayLink, attach *protocol.Attach) {
 	if s.isBehindOutbox() {
 		attached.ReplaySeq = max(attached.ReplaySeq, s.spilledSeq)
 	}
+	g.SetMinWriteInterval(g.getAnswerInterval(attach))
 	s.sendAttached(attached)
 	s.flushOutputsNow()
+	g.SetMinWriteInterval(0)
 	s.resetPacer() // the replay must not delay the first new output after a handoff
 	r.trimOutbox()
 	s.endReplyWaitIfAcknowledged()

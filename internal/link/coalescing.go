@@ -15,14 +15,20 @@ type coalescing struct {
 	timer     env.Timer
 	// dueTime is when the waiting messages must be written, or zero.
 	dueTime env.Instant
+	// minInterval is that of [Link.SetMinWriteInterval].
+	minInterval time.Duration
 }
+
+// SetMinWriteInterval makes the following calls of Send and SendCoalesced coalesce their messages
+// for at least interval. Zero ends that, and leaves the earlier messages waiting.
+func (l *Link) SetMinWriteInterval(interval time.Duration) { l.coalescing.minInterval = interval }
 
 // SendCoalesced is like Send, unless the link's last write was less than interval ago.
 // Then message shares the next write, which is at most interval after the last.
 func (l *Link) SendCoalesced(message protocol.Message, interval time.Duration) {
 	c, loop := &l.coalescing, l.endpoint.loop
 	l.SendLazily(message)
-	dueTime := c.lastFlush.Add(interval)
+	dueTime := c.lastFlush.Add(max(interval, c.minInterval))
 	switch delay := dueTime.Sub(loop.Now()); {
 	case delay <= 0 || len(l.output) >= maxCoalescedSize:
 		l.scheduleFlush()

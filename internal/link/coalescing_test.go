@@ -49,3 +49,23 @@ func TestCoalescedMessagesLeaveAtTheEarliestDueTimeOrWhenTheyFillAPacket(t *test
 	world.RunFor(shortInterval)
 	require.Len(t, host.messages, 5)
 }
+
+func TestMinWriteIntervalDelaysOnlyTheMessagesThatAreSentUnderIt(t *testing.T) {
+	const interval = 20 * time.Millisecond
+	world, gateway, host := startPeers(t)
+	l := gateway.Dial(hostAddress, hostIncarnation, protocol.ClassData, gateway)
+	world.RunFor(time.Minute)
+	l.Send(&protocol.BlobRelease{})
+	world.RunFor(time.Millisecond)
+	l.SetMinWriteInterval(interval)
+	l.Send(&protocol.BlobRelease{})
+	l.SendCoalesced(&protocol.BlobRelease{}, 0)
+	l.SetMinWriteInterval(0)
+	world.RunFor(interval / 2)
+	require.Len(t, host.messages, 1)
+	world.RunFor(interval * 3 / 4)
+	require.Len(t, host.messages, 3)
+	l.Send(&protocol.BlobRelease{})
+	world.RunFor(time.Millisecond)
+	require.Len(t, host.messages, 4)
+}

@@ -158,6 +158,10 @@ func (l *Link) ReadInBackground() { l.decoder.reusesBuffer = true }
 
 // Send encodes message before it returns, so the caller may reuse it. On a closed link it does nothing.
 func (l *Link) Send(message protocol.Message) {
+	if l.coalescing.minInterval > 0 {
+		l.SendCoalesced(message, 0)
+		return
+	}
 	l.scheduleFlush()
 	l.SendLazily(message)
 }

@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/env"
+	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/lab/loadgen"
+	"github.com/mabrook-studio/roomd/internal/lab/workload"
+	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// As in a large fleet, each gateway has about 25 lost streams for each remaining host, and packets limit the hosts' machines.
+func TestTakeoverOfAZoneSharesPackets(t *testing.T) {
+	t.Parallel()
+	const definition = "{duration: 5s, classes: [{rooms: 12000, sockets: 4, edit_rate: 600, edit_size: 100, idle_share: 0.8}]}"
+	c := zonedCluster{cutZone: "zone-2"}
+	c.countedCluster = startCountedCluster(t, shape{
+		storeCount: 6, shardCount: 24, hostCount: 150, hostMachineCount: 75, gatewayCount: 6, zoneCount: 3, hasNoDiskFaults: true,
+	})
+	config := loadgen.Config{Workload: must(workload.Parse([]byte(definition)))}
+	for index, gateway := range c.cluster.listMachines(protocol.RoleGateway) {
+		if gateway.zone != c.cutZone {
+			config.Gateways = append(config.Gateways, c.listGatewayURLs()[index])
+			gateway.process.BatchLatency = simenv.Latency{} // Each iteration then ends with its own writes.
+		}
+	}
+	c.generator = must(loadgen.Start([]env.Loop{c.world.NewProcess("clients")}, config))
+	require.True(t, c.world.RunUntil(recoveryTimeout, c.generator.IsReady))
+	c.generator.BeginLoad(0)
+	c.applyFleetLatencies()
+	for _, host := range c.listSurvivors(protocol.RoleHost) {
+		c.limitWriteRate(host, 250)
+	}
+	c.world.RunFor(time.Second)
+
+	getPauses := watchHistogram(c.listSurvivors(protocol.RoleGateway), "roomd_gateway_delivery_pause_seconds")
+	clear(c.writeCounts)
+	c.cutZoneGradually(c.cutZone, 100*time.Millisecond)
+	c.world.RunFor(protocol.HandoffDeadline)
+	streamCount := int(getPauses().getCount())
+	assert.Greater(t, streamCount, 10_000)
+	assert.Less(t, c.writeCounts["gateway to host: *protocol.Attach"], streamCount/10)
+	assert.Less(t, c.writeCounts["host to gateway: *protocol.Outputs"], streamCount*3/5) // That includes the edits.
+	assert.Less(t, c.writeCounts["host to store: *protocol.LeaderQuery"], streamCount/3)
+	c.requireNoClose(t)
+}
