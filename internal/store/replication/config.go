@@ -95,6 +95,8 @@ const (
 
 	// transferTimeout lets the target catch up, and then campaign.
 	transferTimeout = 2 * resendInterval
+	// sharingTimeout replaces transferTimeout between two stores that are out of service.
+	sharingTimeout = 3 * retryInterval
 	// handoverTimeout allows three attempts to transfer a leadership.
 	handoverTimeout = 3 * retryInterval
 )

@@ -97,12 +97,26 @@ func (g *group) startTransfer() {
 	}
 }
 
+// isSharing reports whether the pending transfer is an optional one between two stores that are out of service.
+//
+// Their interfaces may be full, so it has sharingTimeout. The shard accepts no proposal meanwhile, which drains
+// that queue. After a shorter timeout the target would still campaign, but late, and with a log that can no longer win.
+func (g *group) isSharing() bool {
+	e, target := g.env, g.leader.transferTarget.peer
+	return e.canLead() && e.isOutOfService(e.id) && e.isOutOfService(target.id) && target.isAlive(e.now)
+}
+
 func (g *group) expireTransfer() {
-	l := g.leader
-	if l.transferTarget != nil && g.env.now-l.transferStartedAt >= transferTimeout && g.isRaftLeader() {
-		l.transferTarget = nil
-		g.raft.TransferLeader(g.id) // a transfer to the leader itself cancels the pending one
+	l, now := g.leader, g.env.now
+	age := now - l.transferStartedAt
+	if l.transferTarget == nil || age < transferTimeout || age < sharingTimeout && g.isSharing() || !g.isRaftLeader() {
+		return
 	}
+	if age >= sharingTimeout {
+		g.transfers.recordFailure(now)
+	}
+	l.transferTarget = nil
+	g.raft.TransferLeader(g.id) // a transfer to the leader itself cancels the pending one
 }
 
 // shouldDeposeLeader reports whether this follower should begin the next term as if it had been

@@ -32,10 +32,14 @@ func (b *transferBackoff) extendFailureWindow(now tick) {
 // recordElection follows each election that the replica has won.
 func (b *transferBackoff) recordElection(now tick) {
 	if now < b.failureWindowEnd {
-		b.delay = min(max(2*b.delay, minTransferBackoff), maxTransferBackoff)
+		b.recordFailure(now)
 	} else {
-		b.delay = 0
+		b.delay, b.endAt = 0, now
 	}
+}
+
+func (b *transferBackoff) recordFailure(now tick) {
+	b.delay = min(max(2*b.delay, minTransferBackoff), maxTransferBackoff)
 	b.endAt = now + b.delay
 }
 
