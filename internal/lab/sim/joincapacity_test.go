@@ -26,9 +26,9 @@ func (c *countedCluster) applyFleetLatencies() {
 
 // runSlowJoinBurst sends 9,000 joins to three gateways, beside edits. As in a large fleet, a join takes
 // about 150 ms with much variance before anything queues. limitCapacity runs just before the burst.
-func runSlowJoinBurst(t *testing.T, limitCapacity func(*countedCluster)) (joinsPerSecond float64, editP99 time.Duration) {
+func runSlowJoinBurst(t *testing.T, seed uint64, limitCapacity func(*countedCluster)) (joinsPerSecond float64, edits *loadgen.Histogram) {
 	const generatorCount, roomCount = 90, 100
-	c := startCountedCluster(t, shape{storeCount: 3, shardCount: 12, hostCount: 24, hostMachineCount: 12, gatewayCount: 3, hasNoDiskFaults: true})
+	c := startSeededCluster(t, shape{storeCount: 3, shardCount: 12, hostCount: 24, hostMachineCount: 12, gatewayCount: 3, hasNoDiskFaults: true}, seed)
 	c.world.Network.Tap = nil
 	c.applyFleetLatencies()
 	steady := c.startLoad("steady", "{duration: 6s, classes: [{rooms: 200, sockets: 2, edit_rate: 100, edit_size: 128}]}")
@@ -49,17 +49,17 @@ func runSlowJoinBurst(t *testing.T, limitCapacity func(*countedCluster)) (joinsP
 
 	require.True(t, c.world.RunUntil(recoveryTimeout, steady.IsDone))
 	result := steady.GetResult()
-	editP99 = result.Edits.GetQuantile(0.99)
-	t.Logf("%.0f joins per second; permits: %v; edits: p50 %v, p99 %v", joinsPerSecond, getDurations(), result.Edits.GetQuantile(0.5), editP99)
+	edits = &result.Edits
+	t.Logf("%.0f joins per second; permits: %v; edits: p50 %v, p99 %v", joinsPerSecond, getDurations(), edits.GetQuantile(0.5), edits.GetQuantile(0.99))
 	assert.NoError(t, result.Report.Err())
 	assert.Empty(t, result.Closes)
 	assert.Empty(t, c.listEvictedNodes(before))
-	return joinsPerSecond, editP99
+	return joinsPerSecond, edits
 }
 
 func TestSlowJoinsUseIdleCapacity(t *testing.T) {
 	t.Parallel()
-	joinsPerSecond, _ := runSlowJoinBurst(t, func(*countedCluster) {})
+	joinsPerSecond, _ := runSlowJoinBurst(t, *FirstSeed, func(*countedCluster) {})
 	assert.Greater(t, joinsPerSecond, 1200.0)
 }
 
@@ -71,19 +71,24 @@ func TestSlowJoinsLeaveCapacityForEdits(t *testing.T) {
 	for name, test := range map[string]struct {
 		role                          protocol.Role
 		machineCount, writesPerSecond int
+		runCount                      uint64
 	}{
-		"hosts":    {protocol.RoleHost, 12, 350},
-		"one host": {protocol.RoleHost, 1, 350},
-		"stores":   {protocol.RoleStore, 3, 1200},
+		"hosts":    {protocol.RoleHost, 12, 350, 1},
+		"one host": {protocol.RoleHost, 1, 350, 3}, // One run has only 50 edits on that host.
+		"stores":   {protocol.RoleStore, 3, 1200, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			_, editP99 := runSlowJoinBurst(t, func(c *countedCluster) {
-				for _, m := range c.cluster.listMachines(test.role)[:test.machineCount] {
-					c.limitWriteRate(m, test.writesPerSecond)
-				}
-			})
-			assert.Less(t, editP99, 250*time.Millisecond)
+			var allEdits loadgen.Histogram
+			for run := range test.runCount {
+				_, edits := runSlowJoinBurst(t, *FirstSeed+run, func(c *countedCluster) {
+					for _, m := range c.cluster.listMachines(test.role)[:test.machineCount] {
+						c.limitWriteRate(m, test.writesPerSecond)
+					}
+				})
+				allEdits.Merge(edits)
+			}
+			assert.Less(t, allEdits.GetQuantile(0.99), 250*time.Millisecond)
 		})
 	}
 }
@@ -92,7 +97,7 @@ func TestSlowJoinsLeaveCapacityForEdits(t *testing.T) {
 func TestSlowGatewayPassesItsJoinsToFasterOnes(t *testing.T) {
 	t.Parallel()
 	longtest.SkipUnlessEnabled(t)
-	joinsPerSecond, _ := runSlowJoinBurst(t, func(c *countedCluster) {
+	joinsPerSecond, _ := runSlowJoinBurst(t, *FirstSeed, func(c *countedCluster) {
 		for _, host := range c.cluster.listMachines(protocol.RoleHost) {
 			c.world.Network.SetLatency("gateway-0", host.name, simenv.Latency{Min: time.Millisecond, Max: 60 * time.Millisecond})
 		}
