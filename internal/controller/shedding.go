@@ -21,7 +21,8 @@ func (d *draft) planShedding(shedder *loadbalance.Shedder, now env.Instant) {
 		hosts = append(hosts, loadbalance.Host{
 			Incarnation: p.Incarnation, Report: p.host, IsServing: p.isServing() && !isIdleCanary, IsCanary: p.isCanary(),
 			IsCongested: c.health.Latest.CongestedHosts[p.ID], IsReturning: condition.IsReturning, WorkShare: condition.WorkShare,
-			IsDistantFrom: func(target protocol.Incarnation) bool { return c.view.AreDistant(p.Incarnation, target) },
+			FollowsZoneOutage: condition.FollowsZoneOutage,
+			IsDistantFrom:     func(target protocol.Incarnation) bool { return c.view.AreDistant(p.Incarnation, target) },
 		})
 		if p.hasState(protocol.MemberDraining) && p.host.RoomCount > 0 {
 			shedder.SuspendUntil(now.Add(loadbalance.SettleDelay)) // a deploy needs its empty hosts

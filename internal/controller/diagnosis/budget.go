@@ -46,6 +46,15 @@ func (b *removalBudget) refillBudget(elapsed time.Duration, hostCount, machineCo
 // chargeHost accounts for a host that leaves service. The bucket can be overdrawn by one machine, whose hosts leave together.
 func (b *removalBudget) chargeHost() { b.used = min(b.used+1, b.capacity+b.machineSize) }
 
+// refundHost accounts for a host that returns to service after its zone's outage. That removal was no wrong diagnosis, and
+// the host can now take rooms. The zone's clients rejoin at that time, and may overload any machine that has taken over its rooms.
+//
+// The rejoins make many machines slow, and few of them stall. The refund therefore allows no degradation for budgetRefillInterval.
+func (b *removalBudget) refundHost() {
+	b.used = max(b.used-1, min(b.used, b.capacity/2+b.machineSize))
+	b.evictionTimes = b.evictionTimes[min(len(b.evictionTimes), 1):]
+}
+
 // recordEviction accounts for the takeovers and handshakes of an eviction, whether or not its host was still in service.
 func (b *removalBudget) recordEviction() { b.evictionTimes = append(b.evictionTimes, b.clock) }
 

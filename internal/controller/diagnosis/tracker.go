@@ -183,6 +183,9 @@ func (t *Tracker) setDegraded(node *Node, isDegraded bool) {
 		h.holdAge = 0
 		h.sharesZoneOutage, h.beganWithOutage = false, false
 	case !isDegraded:
+		if node.Role == protocol.RoleHost && h.isDegraded && h.sharesZoneOutage {
+			t.budget.refundHost()
+		}
 		h.remainingHoldTime, h.isQuarantined = 0, false
 		h.hasUnresolvedFault = h.fault.isSet && (h.isDegraded || h.hasUnresolvedFault)
 	}
@@ -305,6 +308,8 @@ type Condition struct {
 	WorkShare   float64
 	// HasRelapsed says that the node has left service twice, the last time for a fault of its own. It lasts for maxHoldTime.
 	HasRelapsed bool
+	// FollowsZoneOutage says that the node last left service in an outage of its whole zone.
+	FollowsZoneOutage bool
 }
 
 // GetCondition returns the condition of the node with id.
@@ -318,6 +323,7 @@ func (t *Tracker) GetCondition(id protocol.NodeID) Condition {
 		condition.IsReturning = h.age > 0 && h.age < RampDuration*3/2
 		condition.WorkShare = min(float64(h.age)/float64(RampDuration), 1)
 		condition.HasRelapsed = h.holdTime > minHoldTime && !h.sharesZoneOutage
+		condition.FollowsZoneOutage = h.sharesZoneOutage
 	}
 	return condition
 }

@@ -89,3 +89,20 @@ func TestHostIsHeldAgainAfterAnEvictionThatNeverCommitted(t *testing.T) {
 	f.runFor(minHoldTime / 2)
 	assert.True(t, host.IsDegraded)
 }
+
+func TestOnlyTheReturnFromAZoneOutageRefundsTheBudget(t *testing.T) {
+	for _, isZoneSilent := range []bool{true, false} {
+		f, host, setOutage := newZonedFleet()
+		f.runFor(time.Second)
+		setOutage(isZoneSilent)
+		f.RecordEviction(host, ReasonHeartbeatTimeout)
+		f.runFor(3 * time.Second)
+		f.budget.used = f.budget.capacity + 1
+		host.Incarnation++
+		setOutage(false)
+		f.runFor(3 * time.Second)
+		assert.Equal(t, isZoneSilent, !f.budget.isOverdrawn())
+		assert.Equal(t, isZoneSilent, len(f.budget.evictionTimes) == 0)
+		assert.False(t, f.budget.allowsDegradation())
+	}
+}

@@ -63,3 +63,44 @@ func TestRoundWaitsForThePreviousOneAndForASuspension(t *testing.T) {
 	assert.Empty(t, s.waitForOrders(hosts))
 	assert.Len(t, s.waitForOrders(hosts), 1)
 }
+
+// The suspension outlasts the return of the hosts, as it does after a zone's outage.
+func TestHealedZoneIsFilledInSmallRoundsFromTheFullestHosts(t *testing.T) {
+	const hostCount, zoneHostCount, meanRoomCount = 300, 100, 1500
+	hosts := make([]Host, hostCount)
+	for index := range hosts {
+		hosts[index] = Host{Incarnation: protocol.Incarnation(index), IsServing: true, WorkShare: 1, IsReturning: index < zoneHostCount}
+		hosts[index].FollowsZoneOutage = hosts[index].IsReturning
+		if index >= zoneHostCount {
+			hosts[index].Report.RoomCount = uint64(meanRoomCount*3/2 + 2*(index-200))
+		}
+	}
+	var s testShedder
+	s.SuspendUntil(s.now.Add(90 * time.Second))
+	require.Empty(t, s.waitForOrders(hosts))
+	for index := range hosts {
+		hosts[index].IsReturning = false
+	}
+	orders := s.waitForOrders(hosts)
+	require.NotEmpty(t, orders)
+	assert.EqualValues(t, hostCount-1, orders[0].Source)
+	startTime := s.now
+	for ; len(orders) > 0; orders = s.waitForOrders(hosts) {
+		var roundRoomCount uint64
+		for _, order := range orders {
+			initialCount := hosts[order.Source].Report.RoomCount
+			for _, share := range order.Shares {
+				roomCount := initialCount * uint64(share.Permille) / 1000
+				hosts[order.Source].Report.RoomCount -= roomCount
+				hosts[share.Target].Report.RoomCount += roomCount
+				roundRoomCount += roomCount
+			}
+			s.FinishOrder(s.now)
+		}
+		require.LessOrEqual(t, roundRoomCount, uint64(maxRoundRoomCount))
+		require.Less(t, s.now.Sub(startTime), 2*time.Minute)
+	}
+	for _, host := range hosts[:zoneHostCount] {
+		assert.InEpsilon(t, meanRoomCount, host.Report.RoomCount, 0.11)
+	}
+}

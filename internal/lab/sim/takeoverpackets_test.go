@@ -5,12 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
-	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
-	"github.com/mabrook-studio/roomd/internal/lab/loadgen"
-	"github.com/mabrook-studio/roomd/internal/lab/workload"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -22,19 +18,13 @@ func TestTakeoverOfAZoneSharesPackets(t *testing.T) {
 	c.countedCluster = startCountedCluster(t, shape{
 		storeCount: 6, shardCount: 24, hostCount: 150, hostMachineCount: 75, gatewayCount: 6, zoneCount: 3, hasNoDiskFaults: true,
 	})
-	config := loadgen.Config{Workload: must(workload.Parse([]byte(definition)))}
-	for index, gateway := range c.cluster.listMachines(protocol.RoleGateway) {
-		if gateway.zone != c.cutZone {
-			config.Gateways = append(config.Gateways, c.listGatewayURLs()[index])
-			gateway.process.BatchLatency = simenv.Latency{} // Each iteration then ends with its own writes.
-		}
+	for _, gateway := range c.listSurvivors(protocol.RoleGateway) {
+		gateway.process.BatchLatency = simenv.Latency{} // Each iteration then ends with its own writes.
 	}
-	c.generator = must(loadgen.Start([]env.Loop{c.world.NewProcess("clients")}, config))
-	require.True(t, c.world.RunUntil(recoveryTimeout, c.generator.IsReady))
-	c.generator.BeginLoad(0)
+	c.generator = c.startLoadOutsideZone(t, c.cutZone, definition)
 	c.applyFleetLatencies()
 	for _, host := range c.listSurvivors(protocol.RoleHost) {
-		c.limitWriteRate(host, 250)
+		c.limitWriteRate(host, 300)
 	}
 	c.world.RunFor(time.Second)
 
