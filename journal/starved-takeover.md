@@ -43,3 +43,14 @@ No run above reached the batches of closes. Their test charges 250 µs per close
 On the fleet, a session's frame waited 7.6 s after a handoff, and closed at the limit of 10 s. The replay had contained the answer to its previous frame.
 The gateway read its clock once for the replay's outputs and the end of the handoff, and again for the session's acknowledgment. That was thus later than the handoff, and showed that delivery had resumed.
 The simulator's clock stands still within a callback, so no test saw it. A message now has one time, and `TestAcknowledgmentInAReplayLeavesTheNextFrameItsHandoffDeadline` uses a clock that advances.
+
+## A false report after a replay
+
+Seven runs of `overload-2x`'s rooms on two server cores kept P5. With a drain added, seven of fourteen had reports of 2.2 to 3.7 s between the epoch message and an answer.
+Three traces of the gateways' handoffs showed nothing for those rooms. **Wrong guesses:** deferred input, and a postponed epoch message.
+
+The sockets had closed in time, and resumed with a replay. The checker began their wait at the resume, 12 µs before the welcome's epoch, and so gave a resent frame 2 s on a stream that had no handoff.
+It now restarts the wait at the welcome, as it does after a transfer, and lists resumes in its reports. A wait across any later change of epoch still has 2 s.
+
+The [report in `overload-2x`](unread-input.md#the-committed-build) was not kept. This or the acknowledgment above would explain it if that run moved a room, which is not known.
+A third candidate is that gateways count cursors against the input limits, and the checker does not.

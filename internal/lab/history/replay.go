@@ -21,7 +21,8 @@ func (r *Room) observeResume(s *socket, record *Record) {
 		r.reportViolation(Delivery, "resume-after-leave", "a socket continued after its peers were told of its close", leave, record)
 	}
 	s.isSuspended, s.gateway, s.transferTime = false, record.Detail, record.Time
-	s.pathDowntime, s.inputDelays = nil, nil
+	s.isResuming, s.pathDowntime, s.inputDelays = true, nil, nil
+	s.observePathEvent(record)
 	if record.ID == 0 {
 		s.peer.cursorLogicalTime = 0 // Its last cursor may have been lost with the connection, so it is due to no socket.
 	}
@@ -32,4 +33,13 @@ func (r *Room) observeResume(s *socket, record *Record) {
 		}
 	}
 	r.report.ResumeCount++
+}
+
+// finishResume takes a [KindHandoffEnd]. That of a welcome follows the replayed frames, and precedes the frames that
+// the client resends. Those thus wait for an owner that the socket knows, as after a transfer.
+func (r *Room) finishResume(s *socket, record *Record) {
+	if s.isResuming {
+		r.checkPause(s, record)
+		s.isResuming, s.transferTime = false, record.Time+1
+	}
 }

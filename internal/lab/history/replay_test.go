@@ -34,3 +34,24 @@ func TestSuspensionKeepsEveryRuleAndPausesTheTimeLimits(t *testing.T) {
 		}
 	}
 }
+
+func TestResentFrameWaitsForTheOwnerOfItsWelcomeWithTheStallTimeout(t *testing.T) {
+	const (
+		resume  = "join 1; put 1 id=1 key=a value=1; suspend 1 code=1013; resume 1; "
+		welcome = "handoff-end 1 epoch=2; "
+		ack     = "ack 1 id=1 version=1 "
+	)
+	for script, rule := range map[string]string{
+		resume + welcome + "wait 9s; " + ack + "epoch=2":                        "",
+		resume + welcome + "wait 11s; " + ack + "epoch=2":                       "long-pause",
+		resume + welcome + "wait 3s; " + ack + "epoch=3":                        "long-handoff",
+		resume + welcome + "handoff-end 1 epoch=3; wait 3s; " + ack + "epoch=3": "long-handoff",
+		resume + "wait 3s; " + welcome + ack + "epoch=2":                        "long-handoff",
+	} {
+		if err := Check(parseScript(t, script), Options{}).Err(); rule == "" {
+			assert.NoError(t, err, script)
+		} else {
+			assert.ErrorContains(t, err, rule, script)
+		}
+	}
+}

@@ -140,6 +140,7 @@ func (r *Room) dispatchRecord(record *Record) *Edit {
 	case kind == KindSuspend:
 		r.observeSuspension(s, record)
 	case kind == KindHandoffEnd:
+		r.finishResume(s, record)
 		s.observeHandoffEnd(record)
 	case kind == KindArrival:
 		s.observeArrival(record)

@@ -17,6 +17,8 @@ type socket struct {
 	gateway      string
 	// transferTime is that of the latest step of a transfer, from which all waits count anew, or zero.
 	transferTime time.Duration
+	// isResuming lasts from a [KindResume] until the [KindHandoffEnd] that reports the epoch of its welcome.
+	isResuming bool
 	// connectionEnd is the [KindConnectionEnd] that no [KindTransfer] has followed yet, or nil.
 	connectionEnd *Record
 	// version is the last version received. Before the first snapshot it is the
@@ -37,7 +39,7 @@ type socket struct {
 	inputDelays downtime
 	// sharedDelays has the latest intervals of [KindSharedDelay].
 	sharedDelays []interval
-	// pathEvents has the latest records about the socket's network path, which explain a long pause.
+	// pathEvents has the latest records about the socket's network path and resumes, which explain a long pause.
 	pathEvents []Record
 	// wasCutOff says that the socket is counted in Report.CutOffSocketCount.
 	wasCutOff bool
