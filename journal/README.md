@@ -57,6 +57,8 @@ and the [manual](../docs/README.md) describes today's product.
 - [What a slow gateway gives up](slow-gateways.md)
 - [Starved gateways in the full fleet](fleet-starved-gateways.md)
 - [Half the packets for a starved gateway](gateway-packets.md)
+- [Mirrored links](link-mirrors.md)
+- [The gateways in the third fleet run](fleet-third-run-gateways.md)
 - [How long a cursor waits for a packet](presence-delay.md)
 - [Presence in a crowd](presence-budget.md)
 - [Waking every room at once](mass-wakes.md)
