@@ -82,6 +82,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [The zone's cut and heal, and the CPU time, on the full fleet](fleet-recovery.md)
 - [Rejoining at the cluster's capacity](join-capacity.md)
 - [Takeovers and evictions on the full fleet](fleet-takeovers.md)
+- [Packets of a takeover, and hosts and stores in the third full-fleet run](takeover-packets.md)
 - [Rooms that crash or hang hosts](crash-loops.md)
 - [Log pipes, signals and descriptor limits](process-environment.md)
 

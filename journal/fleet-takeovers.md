@@ -108,6 +108,8 @@ So 25 to 50 degraded hosts were four to eight machines, mostly the same ones. [I
 
 ## What to build next
 
+[A later entry](takeover-packets.md) has the results of items 2 to 5.
+
 1. **Weigh hosts by measured capacity:** rooms per core of their machine, including steal time. A weak machine would then stay in service with a share that it can bear, and half the weight would be unnecessary.
 2. **Fill a healed zone before its clients have rejoined.** Shed the idle rooms of the fullest machines at once, and prefer empty hosts in a takeover. Today 17 machines stay idle for a minute.
 3. **Redirect a takeover that a host cannot finish.** A host with a backlog of acquisitions could refuse further attaches, so that gateways try the next host within the deadline.
