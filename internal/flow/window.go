@@ -20,10 +20,8 @@ const (
 	smallBatchBytes = 2 << 10
 	// quantumBytes is the size of a batch from a backlog.
 	quantumBytes = 8 * smallBatchBytes
-	// minWindowBytes keeps the receiver busy while the answers to earlier batches return.
+	// minWindowBytes keeps the receiver busy while the answers to earlier batches return. An overloaded window keeps half of it.
 	minWindowBytes = 4 * quantumBytes
-	// minOverloadedBytes replaces it in an overload. The minimums of all links queue together, and the other links keep the receiver busy.
-	minOverloadedBytes = quantumBytes / 2
 	// usagePeriod is how long a window keeps a size that it does not use.
 	usagePeriod = time.Second
 	// maxWeightedClients bounds the clients that add to a sender's share.
@@ -118,7 +116,7 @@ type Batch struct {
 func (w *Window[T]) getFreeBytes() int {
 	minBytes := minWindowBytes
 	if w.isOverloaded {
-		minBytes = minOverloadedBytes
+		minBytes /= 2
 	}
 	return minBytes + w.size.limit - (w.sentOffset - w.answeredOffset)
 }
@@ -225,14 +223,10 @@ func (w *Window[T]) RecordAnswer(batch Batch, now env.Instant) {
 	}
 	w.answeredOffset = batch.endOffset
 	latency := now.Sub(batch.sendTime)
-	wasOverloaded := w.isOverloaded
 	w.isOverloaded = w.HasWaitingSenders() && now.Sub(w.waitStart) >= overloadDuration
 	if !w.isOverloaded {
 		w.size.addSample(latency, TargetDelay, now, freedBytes, w.HasWaitingSenders())
 		return
-	}
-	if delay := latency - w.size.filter.minLatency; !wasOverloaded && delay > overloadTarget {
-		w.size.limit = int(time.Duration(w.size.limit) * overloadTarget / delay) // Halving it once per period would take a second.
 	}
 	wasMinimal := w.size.limit < smallBatchBytes
 	isPeriodOver := w.size.addSample(latency, overloadTarget, now, freedBytes/overloadGrowthDivisor, true)
