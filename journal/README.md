@@ -67,6 +67,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [A cluster that is short of CPU everywhere](cpu-shortage.md)
 - [Waits that no clock counted](unread-input.md)
 - [A takeover on starved cores](starved-takeover.md)
+- [The windows' minimum in an overload](overload-windows.md)
 - [A host's memory limit](host-memory.md)
 
 ## Failures

@@ -46,7 +46,7 @@ The simulator's clock stands still within a callback, so no test saw it. A messa
 
 ## A false report after a replay
 
-Seven runs of `overload-2x`'s rooms on two server cores kept P5. With a drain added, seven of fourteen had reports of 2.2 to 3.7 s between the epoch message and an answer.
+Seven runs of `overload-2x`'s rooms on two server cores kept P5. With a drain added, seven of thirteen had reports of 2.2 to 3.7 s between the epoch message and an answer.
 Three traces of the gateways' handoffs showed nothing for those rooms. **Wrong guesses:** deferred input, and a postponed epoch message.
 
 The sockets had closed in time, and resumed with a replay. The checker began their wait at the resume, 12 µs before the welcome's epoch, and so gave a resent frame 2 s on a stream that had no handoff.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/gateway/deadline"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -74,4 +75,17 @@ func TestOverdueIdleRoomThatResumesBeforeItsCloseStaysOpen(t *testing.T) {
 	c.runWithSlowCloses(func() bool { return c.Now() >= endTime })
 	assert.Positive(t, c.countClients((*client).isClosed))
 	assert.Less(t, c.countClients((*client).isClosed), roomCount/4)
+}
+
+// Another gateway may have edited any of these rooms. See journal/starved-takeover.md.
+func TestStarvedLoopClosesThousandsOfIdleSocketsWithinTheHandoffDeadline(t *testing.T) {
+	if knownissue.ExpectFailure(t, "closed sockets at the deadline") {
+		return
+	}
+	const roomCount = 4000
+	c := prepareIdleTakeover(t, roomCount, "")
+	c.removeOwner()
+	endTime := c.worker.parkedStreams.confirmedTime.Add(protocol.HandoffDeadline)
+	c.runWithSlowCloses(func() bool { return c.Now() >= endTime })
+	assert.Equal(t, roomCount, c.countClients((*client).isClosed), "closed sockets at the deadline")
 }

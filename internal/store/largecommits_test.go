@@ -62,6 +62,19 @@ func TestLargeCommitsBarelyDelayAnotherRoom(t *testing.T) {
 	}
 }
 
+// A value of 1 MB and its copy in the outbox are one log entry, which no commit can overtake. See journal/large-commits.md.
+func TestSmallCommitOvertakesACommitOfTwoMegabytes(t *testing.T) {
+	if knownissue.ExpectFailure(t, `the wait of small commit \d+`) {
+		return
+	}
+	c := startSlowCluster(t)
+	isComplete := c.submitAll(newLargeCommit(formatRoom(0), 1, 2<<20))
+	c.client = c.newClient("other client")
+	for seq := uint64(1); !isComplete(); seq++ {
+		require.Less(t, c.requireStatus(protocol.StatusOK, newCommit(room, 1, seq)), 25*time.Millisecond, "the wait of small commit %d", seq)
+	}
+}
+
 // Each large commit needs 350 ms to replicate. See journal/bugs/very-large-commits-block-other-rooms.md.
 func TestVeryLargeCommitsDelayAnotherRoomByAboutOneCommit(t *testing.T) {
 	if knownissue.ExpectFailure(t, `the wait of small commit \d+`) {
