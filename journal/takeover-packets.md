@@ -5,7 +5,7 @@ Times are seconds of the run. The cut began at 416.9, and the heal at about 426.
 
 ## The cut closed 835 sockets of the other zones, against 10,044
 
-[M] The takeover was even: 25 of the 34 machines acquired about 5,000 rooms each, and the others had fewer hosts in service. 3,700 of 435,745 streams never resumed.
+[M] The takeover was even: 26 of the 34 machines acquired about 5,000 rooms each, and the others had fewer hosts in service. 3,700 of 435,745 streams never resumed.
 
 | Within (s) | 0.6 | 0.8 | 1.0 | **1.2** | 1.4 | 1.6 | 1.8 |
 |---|---|---|---|---|---|---|---|
