@@ -99,3 +99,10 @@ The probe timed out on six generator machines, which may make the floor too low.
 
 **Question.** Takeovers now [spread over all hosts](fleet-takeovers.md), idle sessions leave a gateway with a queue, and the whiteboard's sockets outlive a lost connection for 10 s, so clients get replays.
 None of that has run on a fleet. Does the cut close no socket of the other zones, and what do 700,000 replays cost the recovery? A slice has a sixth of the hosts over which a takeover spreads, and no starved gateway.
+
+**Answer.** The deploy nearly passed, and the run of ce55bf38 still failed. It cost 206 core-hours. No gateway machine was badly starved this time, so the deploy's result does not show that a starved one would keep its sockets.
+
+## The fourth run
+
+**Question.** Takeovers now [share packets](takeover-packets.md), a healed zone no longer postpones evictions, and a degraded gateway [mirrors its links](link-mirrors.md) and transfers only after a measured delay.
+Do the closes in the cut and after the heal end, and do fewer transfers cost sockets in the deploy? The simulator charges nothing for computing, and a slice has too few links for a takeover's packets to matter.
