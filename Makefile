@@ -22,8 +22,8 @@ export ROOMD_LONG_TESTS := 1
 build:
 	go build -o bin/roomd ./cmd/roomd
 
-# Writes an archive per platform, and their checksums, to dist/.
-release:
+# Writes an archive per platform, and their checksums, to dist/. Node builds the TypeScript client, which each archive has.
+release: build-js
 	rm -rf dist
 	set -e; for platform in $(PLATFORMS); do \
 		name=roomd-$(VERSION)-$$platform; \
@@ -31,6 +31,7 @@ release:
 		go build -trimpath -o dist/$$name/bin/ $(RELEASE_PACKAGES); \
 		.ci/print-notices $(RELEASE_PACKAGES) > dist/$$name/THIRD_PARTY_NOTICES; \
 		git archive HEAD README.md CHANGELOG.md docs deploy script/server examples/typescript ':!*.go' | tar -x -C dist/$$name; \
+		npm pack --silent --ignore-scripts --workspace sdk/js --pack-destination dist/$$name; \
 		tar -czf dist/$$name.tar.gz -C dist $$name; \
 		rm -r dist/$$name; \
 	done
