@@ -119,3 +119,20 @@ func TestEstimateExpiresWhileTheBudgetPermitsNoProfile(t *testing.T) {
 		require.Equal(t, 1.0, share, "the expired samples must not count")
 	})
 }
+
+func TestSamplerTakesNoProfileBeforeItsResumeTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recorder := newTestRecorder(t, func(app.RoomConfig, *app.Effects) { time.Sleep(100 * time.Millisecond) })
+		resumeTime := time.Now().Add(time.Minute)
+		recorder.waitSampler.resumeTime = resumeTime
+		defer time.Sleep(time.Hour) // The sampling goroutine must end before the test does.
+
+		room, effects := recorder.NewRoom(app.RoomConfig{ID: "a/1"}), new(app.Effects)
+		for !effects.IsWaitSampled {
+			require.Less(t, time.Since(resumeTime), 5*time.Second, "the sampler has not resumed")
+			require.Zero(t, effects.WaitShare)
+			require.NoError(t, room.RunTurn(&app.Event{MeasuresWait: true}, effects))
+		}
+		require.False(t, time.Now().Before(resumeTime), "the sampler has exceeded its budget")
+	})
+}
