@@ -23,4 +23,4 @@ A restored character gets a new ID. With its old one, a committed text that prec
 saves its unconfirmed insertion again. The browser's Redo menu item stays disabled, since its own stack is empty; the shortcuts work.
 Deleting several items without moving the pointer needs a pause between the clicks.
 
-**Test.** `examples/whiteboard/editing.test.js`.
+**Test.** `examples/whiteboard/editing.test.js`. The order of text that was not typed in sequence is still open, and an expected failure in `history.test.js`.

@@ -61,6 +61,15 @@ for (const [moduleResolution, module, file] of [
   }
 }
 
+test("the repository's root, which a git URL installs, exports this package", () => {
+  const readManifest = (directory) => readFileSync(join(repositoryDirectory, directory, "package.json"), "utf8");
+  const rootManifest = JSON.parse(readManifest("."));
+  const clientManifest = JSON.parse(readManifest("sdk/js").replaceAll(/(?<="(\.\/)?)dist/g, "sdk/js/dist"));
+  for (const field of ["name", "version", "type", "sideEffects", "main", "exports", "files", "dependencies"]) {
+    assert.deepEqual(rootManifest[field], clientManifest[field], field);
+  }
+});
+
 test("the lock file names no registry", () => {
   assert.doesNotMatch(readFileSync(join(repositoryDirectory, "package-lock.json"), "utf8"), /"resolved": "http/);
 });

@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { RoomSocket } from "@roomd/client";
 import { ROOM_URL, openFakeSocket } from "./fake-socket.js";
+import { expectFailure } from "./known-issue.js";
 
 const encodeRequest = (ticket = "ticket") => `t${JSON.stringify({ ticket, timeout_ms: 10_000, unknown: 1 })}`;
 const getParameters = (transport) => Object.fromEntries(new URL(transport.url).searchParams);
@@ -250,6 +251,16 @@ test("an upgrade has 3 s, and the welcome has the connect timeout", async (t) =>
   assert.equal(client.transports.length, 4);
   assertNoConnectionEvent(client);
 });
+
+// See journal/bugs/conversion-outlasts-a-transfer-attempt.md.
+test("an attempt outlasts a conversion of its room", expectFailure(/the attempt has been abandoned/, async (t) => {
+  const { client, old, candidate } = await startTransfer(t, { livenessTimeoutMs: 60_000 });
+  candidate.onopen();
+  await client.advanceTime(30_000);
+  assert.equal(candidate.closeArguments, undefined, "the attempt has been abandoned");
+  completeTransfer({ old, candidate });
+  assertNoConnectionEvent(client);
+}));
 
 test("a token function that throws or hangs is retried without an event", async (t) => {
   const tokens = [() => "first", () => Promise.reject(new Error("offline")), () => new Promise(() => {}), () => "fresh"];
