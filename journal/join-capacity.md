@@ -4,7 +4,7 @@
 [The analysis](fleet-recovery.md) proposed six changes. **None of the following has run on a fleet.** Simulated figures are one seed unless they say otherwise.
 
 `applyFleetLatencies` gives each link 1 to 12 ms per direction and each sync 1 to 30 ms. A join then takes about 150 ms, and a gateway serves 162 per second, against the fleet's 180 to 200.
-**A finding on the way:** `startSeededCluster` ignores the `networkLatency` of its shape, so the earlier zone tests ran at 0.05 to 0.3 ms, and not at the 1 to 8 ms that they name.
+**A finding on the way:** `startSeededCluster` ignores the `networkLatency` of its shape, so the earlier zone tests ran at 0.05 to 0.3 ms, and not at the 1 to 8 ms that they name. It now applies that latency, and those tests pass unchanged.
 
 ## Permits
 

@@ -96,6 +96,8 @@ func startSeededCluster(t testing.TB, size shape, seed uint64) *countedCluster {
 		skipLargeScenario(t)
 	}
 	world := simenv.NewWorld(seed)
+	size.networkLatency = cmp.Or(size.networkLatency, world.Network.Latency)
+	world.Network.Latency = size.networkLatency
 	c := &countedCluster{
 		simulation:  &simulation{world: world, random: newRandom(seed), logger: newLogger(world, GetTraceOutput(t))},
 		writeCounts: map[string]int{},
