@@ -26,9 +26,9 @@ type pollSchedule struct {
 	selector period.Selector
 	period   atomic.Int64 // a time.Duration, for other goroutines
 
-	supply         cpusupply.Counters
-	scarcity       float64
-	nextSupplyTime env.Instant
+	supply               cpusupply.Counters
+	scarcity, exhaustion float64
+	nextSupplyTime       env.Instant
 }
 
 // EnablePeriod lets the loop pause between polls while it has concurrent input. It must be called from outside the loop.
@@ -61,6 +61,12 @@ func (l *Loop) GetStarvation() float64 {
 	return min(l.GetCPUPressure(), l.polls.scarcity)
 }
 
+// GetSaturation implements [env.Loop].
+func (l *Loop) GetSaturation() float64 { return min(l.GetStarvation(), l.polls.exhaustion) }
+
+// HasSmallBatches implements [env.Loop].
+func (l *Loop) HasSmallBatches() bool { return l.polls.selector.HasSmallBatches() }
+
 // scheduleNextPoll takes each result of a poller that watches sockets.
 func (l *Loop) scheduleNextPoll(events []readiness) {
 	s := &l.polls
@@ -68,7 +74,7 @@ func (l *Loop) scheduleNextPoll(events []readiness) {
 		return
 	}
 	s.selector.CountEvents(len(events))
-	selected := s.selector.SelectPeriod(l.iterationStart, l.GetStarvation())
+	selected := s.selector.SelectPeriod(l.iterationStart, l.GetStarvation(), l.GetSaturation())
 	s.period.Store(int64(selected))
 	if selected > 0 {
 		s.RecordInput(l.classifyInput(events), l.iterationStart, l.WallTime(), selected)
@@ -88,6 +94,7 @@ func (l *Loop) measureScarcity() {
 	var supply cpusupply.Counters
 	l.Go(func() { supply = cpusupply.ReadCounters() }, func() {
 		s.scarcity = (s.scarcity + cpusupply.ComputeScarcity(s.supply, supply)) / 2
+		s.exhaustion = (s.exhaustion + cpusupply.ComputeExhaustion(s.supply, supply)) / 2
 		s.supply, s.nextSupplyTime = supply, l.Now().Add(supplyInterval)
 	})
 }

@@ -16,6 +16,17 @@ func (p *Process) GetPeriod() time.Duration { return p.Period }
 // GetStarvation implements [env.Loop].
 func (p *Process) GetStarvation() float64 { return p.CPUPressure }
 
+// GetSaturation implements [env.Loop].
+func (p *Process) GetSaturation() float64 {
+	if p.HasIdleCPUTime {
+		return 0
+	}
+	return p.CPUPressure
+}
+
+// HasSmallBatches implements [env.Loop].
+func (p *Process) HasSmallBatches() bool { return p.Period > period.Ordinary }
+
 // GetCPUShortage implements [env.Loop].
 func (p *Process) GetCPUShortage() float64 { return p.CPUShortage }
 
