@@ -51,10 +51,8 @@ type Loop interface {
 	// time to spare, as under a hypervisor's steal time. Saving CPU time is then not worth delaying an edit.
 	GetStarvation() float64
 	// GetSaturation is like GetStarvation, but is zero until the CPUs have almost no idle time left. It is
-	// never higher. It suits a reaction that costs more latency than the wait for a busy CPU does.
+	// never higher. Until then, work that could wait may use the idle time.
 	GetSaturation() float64
-	// HasSmallBatches reports whether the loop has a period, and so few events that saturation would lengthen that.
-	HasSmallBatches() bool
 	// GetCPUShortage rises from 0 to 1 with the CPU time that a hypervisor has withheld from a busy machine
 	// in the last second. That precedes a queue. The result is current only if it is called several times per second.
 	GetCPUShortage() float64

@@ -18,6 +18,9 @@ const (
 	// to get another event during a delay.
 	maxBusyIdleTime     = 500 * time.Millisecond
 	minLockstepArrivals = 3
+	// A starved loop with a period above maxLoopPeriod has few events. Its rooms would rarely get
+	// a second one during a delay, and that period already forms the batches across rooms.
+	maxLoopPeriod = period.Ordinary
 )
 
 // turnDelayer forms batches while the loop is starved of CPU time. Otherwise it delays nothing.
@@ -54,8 +57,7 @@ func (d *turnDelayer) scaleByStarvation(maximum time.Duration) time.Duration {
 // getPeriod returns the time between instants, or zero if rooms run at once. It is a power
 // of two times minBatchPeriod, so that hosts with different starvation still share instants.
 func (d *turnDelayer) getPeriod() time.Duration {
-	// The rooms of such a loop would rarely get a second event during a delay, and its period forms the batches across rooms.
-	if d.loop.HasSmallBatches() {
+	if d.loop.GetPeriod() > maxLoopPeriod {
 		return 0
 	}
 	limit := d.scaleByStarvation(2 * maxBatchPeriod)

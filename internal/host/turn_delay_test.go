@@ -80,7 +80,7 @@ func TestClientThatWaitsForEachAcknowledgmentIsNotDelayed(t *testing.T) {
 	require.Less(t, c.measureDuration(commitEdit), 5*time.Millisecond)
 }
 
-func TestStarvedHostWithSmallBatchesDelaysNoTurn(t *testing.T) {
+func TestStarvedHostWithALongLoopPeriodDelaysNoTurn(t *testing.T) {
 	c := newCluster(t)
 	h := c.addHost(Config{})
 	s := c.addGateway().join(testRoom, h)

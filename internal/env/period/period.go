@@ -16,14 +16,12 @@ import (
 const (
 	// Ordinary is the period of a loop that has concurrent input and enough CPU time.
 	Ordinary = 3 * time.Millisecond
-	// A loop on saturated CPUs has a period of up to Max, in which it gets about saturatedBatchSize events.
+	// A loop that is starved of CPU time has a period of up to Max, in which it gets about starvedBatchSize events.
 	// Larger batches save little more, and their latency is better spent in the host's turn delay.
-	Max                = 6 * time.Millisecond
-	saturatedBatchSize = 48
+	Max              = 6 * time.Millisecond
+	starvedBatchSize = 48
 	// Every period is a multiple of step, so that loops with similar load have the same one.
 	step = time.Millisecond
-	// A period within tolerance of its target stays, so that noise does not change the phase.
-	tolerance = step * 3 / 4
 
 	// window is the time over which events and sources are counted.
 	window = 500 * time.Millisecond
@@ -67,8 +65,8 @@ type Selector struct {
 	sources     sourceCounter
 
 	hasConcurrentInput bool
-	// saturatedPeriod suits the last window at full saturation.
-	period, saturatedPeriod time.Duration
+	// starvedPeriod suits the last window at full starvation.
+	period, starvedPeriod time.Duration
 }
 
 // CountEvents records ready sockets or messages.
@@ -83,20 +81,16 @@ func (s *Selector) CountSource(id uint64) {
 // HasConcurrentInput reports whether the last window had many events and many sources of any kind.
 func (s *Selector) HasConcurrentInput() bool { return s.hasConcurrentInput }
 
-// HasSmallBatches reports whether the loop has a period that saturation would lengthen.
-func (s *Selector) HasSmallBatches() bool {
-	return s.period > 0 && s.saturatedPeriod > Ordinary+tolerance
-}
-
-// SelectPeriod returns the period at now. starvation and saturation are those of [env.Loop].
-func (s *Selector) SelectPeriod(now env.Instant, starvation, saturation float64) time.Duration {
+// SelectPeriod returns the period at now. starvation is from 0, with CPU time to spare, to 1.
+func (s *Selector) SelectPeriod(now env.Instant, starvation float64) time.Duration {
 	if elapsed := now.Sub(s.windowStart); elapsed >= window {
 		s.endWindow(elapsed, starvation)
 		s.windowStart, s.eventCount = now, 0
 	}
 	if s.period > 0 {
-		target := Ordinary + time.Duration(saturation*float64(s.saturatedPeriod-Ordinary))
-		if (target - s.period).Abs() > tolerance {
+		target := Ordinary + time.Duration(starvation*float64(s.starvedPeriod-Ordinary))
+		// A period near its target stays, so that noise does not change the phase.
+		if (target - s.period).Abs() > step*3/4 {
 			s.period = target.Round(step)
 		}
 	}
@@ -119,5 +113,5 @@ func (s *Selector) endWindow(elapsed time.Duration, starvation float64) {
 		return
 	}
 	s.period = cmp.Or(s.period, Ordinary)
-	s.saturatedPeriod = min(max(time.Duration(saturatedBatchSize/eventRate*float64(time.Second)), Ordinary), Max)
+	s.starvedPeriod = min(max(time.Duration(starvedBatchSize/eventRate*float64(time.Second)), Ordinary), Max)
 }

@@ -24,7 +24,7 @@ func (l *testLoop) runLoad(input load) (period time.Duration) {
 	for index := range int(float64(input.eventRate)*4*window.Seconds()) + 2 {
 		l.now = l.now.Add(time.Second / time.Duration(input.eventRate))
 		l.CountSource(uint64(index % input.sourceCount))
-		period = l.SelectPeriod(l.now, input.starvation, input.starvation)
+		period = l.SelectPeriod(l.now, input.starvation)
 	}
 	return period
 }
@@ -50,16 +50,6 @@ func TestPeriodNeedsBothEventsAndSources(t *testing.T) {
 		"starved with large batches":       {load{50_000, 2000, 1}, Ordinary},
 	} {
 		assert.Equal(t, test.expected, new(testLoop).runLoad(test.load), name)
-	}
-}
-
-func TestOnlyLoopsWithAPeriodAndFewEventsHaveSmallBatches(t *testing.T) {
-	for input, expected := range map[load]bool{
-		{1500, 50, 0}: true, {1500, 50, 1}: true, {50_000, 2000, 1}: false, {300, 200, 1}: false, {8000, 64, 1}: false,
-	} {
-		loop := new(testLoop)
-		loop.runLoad(input)
-		assert.Equal(t, expected, loop.HasSmallBatches(), input)
 	}
 }
 
@@ -105,7 +95,7 @@ func TestNewSourcesReplaceIdleOnesInTheSample(t *testing.T) {
 func TestFirstPollAfterAnIdleTimeHasNoPeriod(t *testing.T) {
 	loop := new(testLoop)
 	loop.runLoad(load{2000, 100, 0})
-	assert.Zero(t, loop.SelectPeriod(loop.now.Add(time.Minute), 0, 0))
+	assert.Zero(t, loop.SelectPeriod(loop.now.Add(time.Minute), 0))
 }
 
 func TestPollsFollowTheWallClock(t *testing.T) {

@@ -64,9 +64,6 @@ func (l *Loop) GetStarvation() float64 {
 // GetSaturation implements [env.Loop].
 func (l *Loop) GetSaturation() float64 { return min(l.GetStarvation(), l.polls.exhaustion) }
 
-// HasSmallBatches implements [env.Loop].
-func (l *Loop) HasSmallBatches() bool { return l.polls.selector.HasSmallBatches() }
-
 // scheduleNextPoll takes each result of a poller that watches sockets.
 func (l *Loop) scheduleNextPoll(events []readiness) {
 	s := &l.polls
@@ -74,7 +71,7 @@ func (l *Loop) scheduleNextPoll(events []readiness) {
 		return
 	}
 	s.selector.CountEvents(len(events))
-	selected := s.selector.SelectPeriod(l.iterationStart, l.GetStarvation(), l.GetSaturation())
+	selected := s.selector.SelectPeriod(l.iterationStart, l.GetStarvation())
 	s.period.Store(int64(selected))
 	if selected > 0 {
 		s.RecordInput(l.classifyInput(events), l.iterationStart, l.WallTime(), selected)

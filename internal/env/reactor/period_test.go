@@ -69,7 +69,7 @@ func TestBacklogEndsThePause(t *testing.T) {
 	require.Equal(t, 1, <-reads)
 }
 
-func TestPressureWithoutExhaustionDoesNotLengthenThePeriod(t *testing.T) {
+func TestPressureWithoutScarcityDoesNotLengthenThePeriod(t *testing.T) {
 	loop := &Loop{polls: pollSchedule{pausePoller: new(poller), nextSupplyTime: env.Instant(time.Hour)}}
 	for range 2 * averagedProbeCount { // Every probe is late.
 		loop.pressure.messageCount = 1000
@@ -88,11 +88,9 @@ func TestPressureWithoutExhaustionDoesNotLengthenThePeriod(t *testing.T) {
 
 	loop.polls.scarcity = 1
 	loop.scheduleNextPoll(nil)
-	require.Equal(t, period.Ordinary, loop.GetPeriod())
-	require.InDelta(t, 1, loop.GetStarvation(), 0)
+	require.Equal(t, period.Max, loop.GetPeriod())
 	require.Zero(t, loop.GetSaturation())
 
 	loop.polls.exhaustion = 1
-	loop.scheduleNextPoll(nil)
-	require.Equal(t, period.Max, loop.GetPeriod())
+	require.InDelta(t, 1, loop.GetSaturation(), 0)
 }

@@ -24,9 +24,6 @@ func (p *Process) GetSaturation() float64 {
 	return p.CPUPressure
 }
 
-// HasSmallBatches implements [env.Loop].
-func (p *Process) HasSmallBatches() bool { return p.Period > period.Ordinary }
-
 // GetCPUShortage implements [env.Loop].
 func (p *Process) GetCPUShortage() float64 { return p.CPUShortage }
 

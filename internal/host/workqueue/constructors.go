@@ -15,7 +15,7 @@ const (
 	meanWeight = 8
 	// minCoreShare is the share of the cores that wakes keep at full CPU pressure.
 	minCoreShare = 0.25
-	// maxIdleSaturation is about where loops begin to lengthen their periods, which delays every edit.
+	// maxIdleSaturation keeps the CPUs below about 87% busy, above which edits queue for them. See journal/saturation.md.
 	maxIdleSaturation = 0.2
 )
 
