@@ -50,9 +50,6 @@ type Loop interface {
 	// GetStarvation is like GetCPUPressure, but is zero while the machine's CPUs and the process's quota have
 	// time to spare, as under a hypervisor's steal time. Saving CPU time is then not worth delaying an edit.
 	GetStarvation() float64
-	// GetSaturation is like GetStarvation, but is zero until the CPUs have almost no idle time left. It is
-	// never higher. Until then, work that could wait may use the idle time.
-	GetSaturation() float64
 	// GetCPUShortage rises from 0 to 1 with the CPU time that a hypervisor has withheld from a busy machine
 	// in the last second. That precedes a queue. The result is current only if it is called several times per second.
 	GetCPUShortage() float64

@@ -6,9 +6,8 @@ package cpusupply
 
 import "time"
 
-// Scarcity rises from 0 to 1 between the first two busy shares of the CPUs, and exhaustion between the last two.
-// Latency grows steeply from about the second.
-const minScarceShare, minExhaustedShare, maxExhaustedShare = 0.65, 0.85, 0.95
+// Scarcity rises from 0 to 1 between these busy shares of the CPUs. Latency grows steeply from about the second.
+const minBusyShare, maxBusyShare = 0.65, 0.85
 
 // Counters has totals since an arbitrary time. What the operating system does not report is zero.
 type Counters struct {
@@ -24,25 +23,15 @@ type Counters struct {
 // exhausted. Steal time counts as neither busy nor idle. Busy time is not read, because the kernel samples it at
 // its ticks, which can be in phase with a loop's period.
 func ComputeScarcity(previous, current Counters) float64 {
-	return computeUse(previous, current, minScarceShare, minExhaustedShare)
-}
-
-// ComputeExhaustion is like [ComputeScarcity], but leaves 0 only at the busy share at which that reaches 1.
-// A throttled quota counts equally for both.
-func ComputeExhaustion(previous, current Counters) float64 {
-	return computeUse(previous, current, minExhaustedShare, maxExhaustedShare)
-}
-
-func computeUse(previous, current Counters, minBusyShare, maxBusyShare float64) float64 {
-	var use float64
+	var scarcity float64
 	elapsed := current.Time.Sub(previous.Time)
 	supplied := time.Duration(current.CPUCount)*elapsed - (current.StealTime - previous.StealTime)
 	if supplied > 0 && current.CPUCount == previous.CPUCount {
 		busyShare := 1 - float64(current.IdleTime-previous.IdleTime)/float64(supplied)
-		use = (busyShare - minBusyShare) / (maxBusyShare - minBusyShare)
+		scarcity = (busyShare - minBusyShare) / (maxBusyShare - minBusyShare)
 	}
 	if periodCount := current.QuotaPeriodCount - previous.QuotaPeriodCount; periodCount > 0 {
-		use = max(use, float64(current.ThrottledCount-previous.ThrottledCount)/float64(periodCount))
+		scarcity = max(scarcity, float64(current.ThrottledCount-previous.ThrottledCount)/float64(periodCount))
 	}
-	return min(max(use, 0), 1)
+	return min(max(scarcity, 0), 1)
 }

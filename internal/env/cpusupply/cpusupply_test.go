@@ -28,21 +28,3 @@ func TestScarcityNeedsBusyCPUsOrAnExhaustedQuota(t *testing.T) {
 	assert.Zero(t, ComputeScarcity(Counters{}, previous), "at the first reading")
 	assert.Zero(t, ComputeScarcity(Counters{}, Counters{}), "without counters")
 }
-
-func TestExhaustionNeedsAlmostAllCPUTimeOrAnExhaustedQuota(t *testing.T) {
-	const ms = time.Millisecond
-	previous := Counters{Time: time.Unix(100, 0), CPUCount: 4}
-	for name, test := range map[string]struct {
-		current  Counters
-		expected float64
-	}{
-		"85% busy":                 {Counters{IdleTime: 600 * ms}, 0},
-		"90% busy":                 {Counters{IdleTime: 400 * ms}, 0.5},
-		"95% busy":                 {Counters{IdleTime: 200 * ms}, 1},
-		"busy beside 40% of steal": {Counters{IdleTime: 100 * ms, StealTime: 1600 * ms}, 1},
-		"throttled on idle CPUs":   {Counters{IdleTime: 3000 * ms, QuotaPeriodCount: 10, ThrottledCount: 9}, 0.9},
-	} {
-		test.current.Time, test.current.CPUCount = previous.Time.Add(time.Second), previous.CPUCount
-		assert.InDelta(t, test.expected, ComputeExhaustion(previous, test.current), 0.001, name)
-	}
-}

@@ -26,9 +26,9 @@ type pollSchedule struct {
 	selector period.Selector
 	period   atomic.Int64 // a time.Duration, for other goroutines
 
-	supply               cpusupply.Counters
-	scarcity, exhaustion float64
-	nextSupplyTime       env.Instant
+	supply         cpusupply.Counters
+	scarcity       float64
+	nextSupplyTime env.Instant
 }
 
 // EnablePeriod lets the loop pause between polls while it has concurrent input. It must be called from outside the loop.
@@ -61,9 +61,6 @@ func (l *Loop) GetStarvation() float64 {
 	return min(l.GetCPUPressure(), l.polls.scarcity)
 }
 
-// GetSaturation implements [env.Loop].
-func (l *Loop) GetSaturation() float64 { return min(l.GetStarvation(), l.polls.exhaustion) }
-
 // scheduleNextPoll takes each result of a poller that watches sockets.
 func (l *Loop) scheduleNextPoll(events []readiness) {
 	s := &l.polls
@@ -91,7 +88,6 @@ func (l *Loop) measureScarcity() {
 	var supply cpusupply.Counters
 	l.Go(func() { supply = cpusupply.ReadCounters() }, func() {
 		s.scarcity = (s.scarcity + cpusupply.ComputeScarcity(s.supply, supply)) / 2
-		s.exhaustion = (s.exhaustion + cpusupply.ComputeExhaustion(s.supply, supply)) / 2
 		s.supply, s.nextSupplyTime = supply, l.Now().Add(supplyInterval)
 	})
 }

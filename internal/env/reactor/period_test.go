@@ -89,8 +89,4 @@ func TestPressureWithoutScarcityDoesNotLengthenThePeriod(t *testing.T) {
 	loop.polls.scarcity = 1
 	loop.scheduleNextPoll(nil)
 	require.Equal(t, period.Max, loop.GetPeriod())
-	require.Zero(t, loop.GetSaturation())
-
-	loop.polls.exhaustion = 1
-	require.InDelta(t, 1, loop.GetSaturation(), 0)
 }

@@ -16,14 +16,6 @@ func (p *Process) GetPeriod() time.Duration { return p.Period }
 // GetStarvation implements [env.Loop].
 func (p *Process) GetStarvation() float64 { return p.CPUPressure }
 
-// GetSaturation implements [env.Loop].
-func (p *Process) GetSaturation() float64 {
-	if p.HasIdleCPUTime {
-		return 0
-	}
-	return p.CPUPressure
-}
-
 // GetCPUShortage implements [env.Loop].
 func (p *Process) GetCPUShortage() float64 { return p.CPUShortage }
 

@@ -22,9 +22,8 @@ type Process struct {
 	BatchLatency Latency
 	// ClockOffset is added to the wall time.
 	ClockOffset time.Duration
-	// CPUPressure is the result of GetCPUPressure and GetStarvation, and of GetSaturation unless HasIdleCPUTime is set.
-	CPUPressure    float64
-	HasIdleCPUTime bool
+	// CPUPressure is the result of GetCPUPressure and GetStarvation.
+	CPUPressure float64
 	// CPUShortage is the result of GetCPUShortage.
 	CPUShortage float64
 	// Period, unless zero, makes the process read its sockets once per period, at Phase.

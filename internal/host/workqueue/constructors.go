@@ -15,8 +15,8 @@ const (
 	meanWeight = 8
 	// minCoreShare is the share of the cores that wakes keep at full CPU pressure.
 	minCoreShare = 0.25
-	// maxIdleSaturation keeps the CPUs below about 87% busy, above which edits queue for them. See journal/saturation.md.
-	maxIdleSaturation = 0.2
+	// maxIdleStarvation is about where loops begin to lengthen their periods, which delays every edit.
+	maxIdleStarvation = 0.2
 )
 
 // constructorBudget keeps constructors from taking the cores that edits need. A constructor cannot be preempted by
@@ -70,7 +70,7 @@ func (q *Queue) RecordMoveConstruction(duration time.Duration) {
 // RecordInstancesReady says that the rest of move waits only for its source and the store. That takes several times as
 // long as a constructor, so the next move with instances starts now if cores are idle, and otherwise when this one ends.
 func (q *Queue) RecordInstancesReady(move *Work) {
-	if q.loop.GetSaturation() <= maxIdleSaturation {
+	if q.loop.GetStarvation() <= maxIdleStarvation {
 		q.tickets.ReleasePeer(&move.ticket, &q.movesWithInstances)
 		q.job.Schedule()
 	}

@@ -169,7 +169,7 @@ func TestMoveWithReadyInstancesAdmitsTheNextOnlyWhileCoresAreIdle(t *testing.T) 
 	f.RecordInstancesReady(moves[0])
 	require.Empty(t, f.takeStarted())
 
-	f.process.HasIdleCPUTime = true
+	f.process.CPUPressure = 0
 	for index := range MaxIncomingMoves - 1 {
 		f.RecordInstancesReady(moves[index])
 		f.RecordInstancesReady(moves[index])
