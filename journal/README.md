@@ -27,6 +27,7 @@ and the [manual](../docs/README.md) describes today's product.
 
 - [Planned moves](planned-moves.md)
 - [Moving a room with its instances](ready-instances.md)
+- [Awake moves, and when a machine counts as saturated](saturation.md)
 - [From when the handoff deadline runs](handoff-deadline.md)
 - [Drain pacing](drain-pacing.md)
 - [Tasks that stream, and outlast a deploy](tasks-in-deploys.md)
@@ -132,6 +133,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [What a store costs per edit](store-cost.md)
 - [Cheaper commits: one leader, a deferred follower and fewer links](cheaper-commits.md)
 - [Allocation, huge pages, PGO and GC headroom](allocation.md)
+- [Where the CPU time of `mesh` goes](mesh-profile.md)
 - [Fewer packets in a large fleet](fleet-packets.md)
 - [Timing each feature](feature-timing.md)
 - [What do the fixes after 0.4.0 cost?](cost-of-correctness-fixes.md)
