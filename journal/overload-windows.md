@@ -31,4 +31,18 @@ No variant meets the goal. The nine windows of 64 KiB that precede the detection
 
 A window takes that variance for a queue, and its minimum is then the link's throughput. A fleet has such latencies, so **nothing was changed.** The commit "Shrink an overloaded window at once, and to 8 KiB" has the variant.
 
+## Real processes
+
+Four clusters ran at a time on an otherwise idle machine with 32 cores, and each got other cores in each round. The virtual CPUs waited for under 2 s per round.
+
+| Workload | Minimum | Steady p99 (ms) | Closed sockets | P5 |
+|---|---|---|---|---|
+| `overload-2x` | **32 KiB** | 385, 295, 270, 324 | 189, 113, 154, 89 | Held |
+| | 8 KiB | 324, 287, 274, 516 | 355, 308, 371, 349 | Held |
+| `overload-3x` | **32 KiB** | 1,016, 492, 311, 240 | 570, 310, 454, 281 | Held |
+| | 8 KiB | 410, no figure, 438, 369 | 668, 581, 575, 525 | Violated once, by a lag of 10.204 s |
+
+**Wrong guess: that the minimums determine the p99.** The smaller one gained nothing there, and closed more sockets. Where CPU time is the bottleneck, a gateway's reads and writes saturate it whatever the windows admit.
+The violating frame was a fast sender's, in a room without a move. It may have [met backpressure](bugs/backpressured-frame-outlasts-time-limits.md) that the checker did not expect. That was not traced, and nothing ties it to the variant.
+
 **Untried:** one minimum per gateway loop, which its overloaded links divide. A single slow link would keep all of it.

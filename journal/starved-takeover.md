@@ -34,6 +34,8 @@ In the other three they waited for 73, 8 and 1 s. Clusters with the cheaper `con
 
 No run above reached the batches of closes. Their test charges 250 µs per close: a sender then waited 2.44 s before and under 2 s after, and under 1,000 of 4,000 idle sockets close instead of all.
 
+On a machine with other work, one of two later runs still closed 1,362 sockets, after a takeover of 1.9 s. It kept P5, and was built with an experimental limit on wakes.
+
 **Costs.** A frame that precedes a postponed epoch message has 2 s instead of 10 s. An idle room that is edited through another gateway can still close late on a starved loop, because this one cannot know of that edit.
 
 **Rejected on paper:** postponing the stores' checkpoints, which take a quarter of their time. A dirty room counts as 2 KiB, so this takeover alone fills 60% of the memory at which a store stops.
@@ -52,5 +54,5 @@ Three traces of the gateways' handoffs showed nothing for those rooms. **Wrong g
 The sockets had closed in time, and resumed with a replay. The checker began their wait at the resume, 12 µs before the welcome's epoch, and so gave a resent frame 2 s on a stream that had no handoff.
 It now restarts the wait at the welcome, as it does after a transfer, and lists resumes in its reports. A wait across any later change of epoch still has 2 s.
 
-The [report in `overload-2x`](unread-input.md#the-committed-build) was not kept. This or the acknowledgment above would explain it if that run moved a room, which is not known.
+The [report in `overload-2x`](unread-input.md#the-committed-build) was not kept. This or the acknowledgment above would explain it if that run moved a room, as seven of eight later runs did.
 A third candidate is that gateways count cursors against the input limits, and the checker does not.
