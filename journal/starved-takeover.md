@@ -34,7 +34,8 @@ In the other three they waited for 73, 8 and 1 s. Clusters with the cheaper `con
 
 No run above reached the batches of closes. Their test charges 250 µs per close: a sender then waited 2.44 s before and under 2 s after, and under 1,000 of 4,000 idle sockets close instead of all.
 
-On a machine with other work, one of two later runs still closed 1,362 sockets, after a takeover of 1.9 s. It kept P5, and was built with an experimental limit on wakes.
+Two runs under `perf`, on a machine with a load average of about 105 and before the batches of closes, still closed 22,378 and 30,754 sockets, and violated P5.
+At a load average of 40, one of two later runs still closed 1,362 sockets, after a takeover of 1.9 s. It kept P5, and was built with an experimental limit on wakes.
 
 **Costs.** A frame that precedes a postponed epoch message has 2 s instead of 10 s. An idle room that is edited through another gateway can still close late on a starved loop, because this one cannot know of that edit.
 
