@@ -74,15 +74,15 @@ func (t *presenceTable) setValue(value protocol.PresenceValue) (isNew bool) {
 
 // takeValue removes the value of source, and returns it or nil.
 func (t *presenceTable) takeValue(source protocol.SocketKey) *protocol.PresenceValue {
+	for _, s := range t.arrivals { // A list can have a value that the table has not received.
+		delete(s.session.arrival.delivered, source)
+	}
 	element := t.bySource[source]
 	if element == nil {
 		return nil
 	}
 	t.entries.Remove(element)
 	delete(t.bySource, source)
-	for _, s := range t.arrivals {
-		delete(s.session.arrival.delivered, source)
-	}
 	return &getPresenceEntry(element).PresenceValue
 }
 

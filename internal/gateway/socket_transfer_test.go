@@ -222,6 +222,17 @@ func TestListOfDeliveredValuesIsReleased(t *testing.T) {
 	}
 }
 
+func TestListOfDeliveredValuesIsReleasedIfItsSourceClosesBeforeAnyValueArrives(t *testing.T) {
+	c := startTransferCluster(t, protocol.Format6)
+	arrived, a := c.openArrival()
+	source := protocol.SocketKey{Gateway: 0x99, ID: 2}
+	arrived.sendText("s" + encodeDeliveredValues(protocol.PresenceValue{Source: source, Version: 5}))
+	c.RunFor(settleTime)
+	a.sendOutputs(protocol.Output{Kind: protocol.OutputClearPresence, Socket: source})
+	c.RunFor(protocol.StallTimeout)
+	assert.Zero(t, len(c.getStream(testRoom).presence.arrivals))
+}
+
 // encodeDeliveredValues returns the last message of a gateway that has delivered value.
 func encodeDeliveredValues(value protocol.PresenceValue) string {
 	previous := &socket{stream: &stream{fanout: fanout{presence: newPresenceTable()}}}
