@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/lab/loadgen"
 	"github.com/mabrook-studio/roomd/internal/lab/longtest"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -91,6 +92,20 @@ func TestSlowJoinsLeaveCapacityForEdits(t *testing.T) {
 			assert.Less(t, allEdits.GetQuantile(0.99), 250*time.Millisecond)
 		})
 	}
+}
+
+// A p99 of three runs hides one run that exceeds the limit. See journal/takeover-packets.md.
+func TestSlowJoinsLeaveCapacityForEditsInOneRunBesideOneSlowHost(t *testing.T) {
+	t.Parallel()
+	longtest.SkipUnlessEnabled(t)
+	const failure = "the p99 of edits"
+	if knownissue.ExpectIntermittentFailure(t, failure) {
+		return
+	}
+	_, edits := runSlowJoinBurst(t, *FirstSeed, func(c *countedCluster) {
+		c.limitWriteRate(c.cluster.listMachines(protocol.RoleHost)[0], 350)
+	})
+	assert.Less(t, edits.GetQuantile(0.99), 250*time.Millisecond, failure)
 }
 
 // Each of three gateways gets 3,000 joins, and one of them serves a third as many per second as the others.

@@ -7,12 +7,27 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// As in a large fleet, each gateway has about 25 lost streams for each remaining host, and packets limit the hosts' machines.
 func TestTakeoverOfAZoneSharesPackets(t *testing.T) {
 	t.Parallel()
+	checkTakeoverPackets(t, 300)
+}
+
+// See journal/takeover-packets.md.
+func TestTakeoverOfAZoneWith250WritesPerSecondClosesNoSocket(t *testing.T) {
+	t.Parallel()
+	skipLargeScenario(t)
+	if knownissue.ExpectIntermittentFailure(t, `closes: [1-9]`) {
+		return
+	}
+	checkTakeoverPackets(t, 250)
+}
+
+// As in a large fleet, each gateway has about 25 lost streams for each remaining host, and packets limit the hosts' machines.
+func checkTakeoverPackets(t *testing.T, writesPerSecond int) {
 	const definition = "{duration: 5s, classes: [{rooms: 12000, sockets: 4, edit_rate: 600, edit_size: 100, idle_share: 0.8}]}"
 	c := zonedCluster{cutZone: "zone-2"}
 	c.countedCluster = startCountedCluster(t, shape{
@@ -24,7 +39,7 @@ func TestTakeoverOfAZoneSharesPackets(t *testing.T) {
 	c.generator = c.startLoadOutsideZone(t, c.cutZone, definition)
 	c.applyFleetLatencies()
 	for _, host := range c.listSurvivors(protocol.RoleHost) {
-		c.limitWriteRate(host, 300)
+		c.limitWriteRate(host, writesPerSecond)
 	}
 	c.world.RunFor(time.Second)
 
@@ -37,5 +52,6 @@ func TestTakeoverOfAZoneSharesPackets(t *testing.T) {
 	assert.Less(t, c.writeCounts["gateway to host: *protocol.Attach"], streamCount/10)
 	assert.Less(t, c.writeCounts["host to gateway: *protocol.Outputs"], streamCount*3/5) // That includes the edits.
 	assert.Less(t, c.writeCounts["host to store: *protocol.LeaderQuery"], streamCount/3)
+	t.Logf("closes: %d", c.generator.GetProgress().CloseCount)
 	c.requireNoClose(t)
 }
