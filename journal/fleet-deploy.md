@@ -106,3 +106,35 @@ None of that has run on a fleet. Does the cut close no socket of the other zones
 
 **Question.** Takeovers now [share packets](takeover-packets.md), a healed zone no longer postpones evictions, and a degraded gateway [mirrors its links](link-mirrors.md) and transfers only after a measured delay.
 Do the closes in the cut and after the heal end, and do fewer transfers cost sockets in the deploy? The simulator charges nothing for computing, and a slice has too few links for a takeover's packets to matter.
+
+**Answer.** No. The run of f34c4fb2 failed. It cost 230 core-hours, including the replacement of a machine that lacked links before the start. Neither run had a badly starved gateway machine.
+
+| | ce55bf38 | f34c4fb2 |
+|---|---|---|
+| Deploy of 306 hosts | 216 s, 2,467 moves/s | 218 s, 2,469 moves/s |
+| Sockets that clients saw close in it | **2** | **100:** 61 on one starved generator, and 39 more in the busy rooms |
+| Transfers in the whole run | 287,989 | 52,461 |
+| Edits: p50, p99 (the floor's), in ms | 45, 1,065 (29, 177) | 42, 451 (30, 151) |
+| The median generator machine's p99 | 393 | 360 |
+| p99 near a move; of the busy rooms | 6,423; 3,441 | 28,312; 336 |
+| Closes that gateways counted while the clients connected | 462 | 9 |
+| Sockets outside the cut zone that closed in the cut; in the 30 s after it | 835; 368 | **2,250;** 202 |
+| 99.9% served after the verified heal; in the busy rooms | 12.3 s; 21.0 s | 11.6 s; 11.6 s |
+| The heal was verified after | 9.0 s | 11.4 s |
+| Reconnects with a replay; mean bytes of all reconnects | 327,956; 6,742 | 325,136; 6,896 |
+| P1, P3 and P4 | Held | Held |
+| P2 | **A cursor was [repeated](socket-transfers.md#presence) in 22 rooms** | Held |
+| P5 | **Violated in 137 rooms,** 117 of them on three generator machines | **Violated in 426,** 397 of them on one |
+| Waits that the checker excused | 356 | 1,896 |
+| Cores of gateways, hosts and stores | 44, 36, 18 | 45, 38, 18 |
+| Of all 1,008 cores: computing, kernel, disk, withheld, idle | | 124, 360, 7, 85, 431 |
+
+**The recovery is counted from the verified heal.** That check took 9 and 11 s on the busy machines, so 99.9% were served 21 and 23 s after the heal was due. The true time lies between the two figures.
+
+**Both runs had a generator machine with over 1.4 cores withheld,** whose routes then queue for up to 12 s. Its sockets set the p99 near a move and most reports of P5, and in the fourth run gateways closed 72 of them for a missed ping.
+The checker excuses such a wait only as far as two other routes share it, so these reports stay violations. Excusing a socket's own round trip would also excuse a gateway that fills its own interface.
+A run can therefore pass only on machines that leave every generator its CPU time, or with less load on each.
+
+**The median generator's p99 rose from 217 ms in the first run to 360 and 393.** The cause was not traced. One candidate is the [wait for a keepalive](gateway-packets.md#changes), of up to 400 ms, which steal time alone now starts.
+
+The analyses are in [takeover packets](takeover-packets.md) and [the third run's gateways](fleet-third-run-gateways.md).
