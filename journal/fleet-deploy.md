@@ -135,6 +135,7 @@ Do the closes in the cut and after the heal end, and do fewer transfers cost soc
 The checker excuses such a wait only as far as two other routes share it, so these reports stay violations. Excusing a socket's own round trip would also excuse a gateway that fills its own interface.
 A run can therefore pass only on machines that leave every generator its CPU time, or with less load on each.
 
-**The median generator's p99 rose from 217 ms in the first run to 360 and 393.** The cause was not traced. One candidate is the [wait for a keepalive](gateway-packets.md#changes), of up to 400 ms, which steal time alone now starts.
+**The median generator's p99 rose from 217 ms in the first run to 360 and 393.** In the fourth run, 17 to 24 of the 180 gateways were at `limit_output` or above at each of four snapshots, and so had their hosts hold broadcasts
+for up to 400 ms. Steal time alone [started that wait](gateway-packets.md#steal-time-alone-must-not-delay-edits), which is the inferred cause.
 
 The analyses are in [takeover packets](takeover-packets.md) and [the third run's gateways](fleet-third-run-gateways.md).

@@ -154,3 +154,19 @@ Idle transfers without the condition and the pace raised the edits' p99 from 0.4
 A review found two ways in which it hid a machine like 104 from a starved generator. In the simulator, one route took 3 s, and the run passed
 if two other routes took 0.8 s, or if they were blocked, as in a zone cut. The excuse is now at most the delay of the third slowest route,
 and a failed route counts only for a socket whose own route is silent. It has not been measured how many of the 81 reports above this still excuses.
+
+## Steal time alone must not delay edits
+
+**Wrong guess: that few machines have enough steal time to reach `limit_output`.** An eighth of the [fleet's](fleet-deploy.md#the-fourth-run) gateways did, most of them without a queue, so the wait of broadcasts set the whole fleet's p99.
+That wait now needs a measured delay of 50 ms, as transfers do. Presence and pings still wait on steal time alone.
+
+One of six simulated gateways has a full shortage for 10 s, and then keeps a share of its writes for 13 s. These are the edits' p99 in seconds, for seeds 1, 2 and 3. No socket closed, except where noted.
+
+| During the warning | Share after it | Before | After |
+|---|---|---|---|
+| No queue | All | 0.37; 0.38; 0.38 | **0.008; 0.008; 0.008** |
+| No queue | 55% | 0.40; 0.41; 1.5 | 1.4; 1.5; 1.7 |
+| No queue | 45% | 3.4; 4.1; 2,233 closes | 3.6; 4.5; 2,242 closes |
+| 70% of the writes, and 40 ms | 38% | 1.5; 2.3; 1.7 | 1.5; 2.1; 1.8 |
+
+The cost is a longer queue at the start of a sudden fall. The first row is the common case on a fleet.

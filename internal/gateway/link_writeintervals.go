@@ -34,12 +34,13 @@ func (w *worker) measureLinkSparsity() float64 {
 	return min(max(float64(usedCount-maxDenseLinkCount)/(minSparseLinkCount-maxDenseLinkCount), 0), 1)
 }
 
-func selectWriteIntervals(level overload.Level, sparsity float64) (intervals protocol.WriteIntervals) {
+// selectWriteIntervals lets edits wait only on a machine that has had a delay. Steal time alone raises the level of many that never get one.
+func selectWriteIntervals(level overload.Level, hasRecentDelay bool, sparsity float64) (intervals protocol.WriteIntervals) {
 	interval := time.Duration(sparsity * float64(maxWriteInterval)).Round(writeIntervalStep)
 	if level >= overload.LevelSlowSpectators {
 		intervals.PresenceMilliseconds = uint32(interval.Milliseconds())
 	}
-	if level >= overload.LevelLimitOutput {
+	if level >= overload.LevelLimitOutput && hasRecentDelay {
 		intervals.BroadcastMilliseconds = uint32(interval.Milliseconds())
 	}
 	return intervals

@@ -58,7 +58,7 @@ func (w *worker) updateOverload(now env.Instant) {
 		w.reportOverloadLevel(previous, shortage)
 	}
 	w.endpoint.SetCongested(w.overload.IsMachineCongested(now))
-	w.requestWriteIntervals(selectWriteIntervals(w.overload.GetLevel(), sparsity))
+	w.requestWriteIntervals(selectWriteIntervals(w.overload.GetLevel(), w.overload.HasRecentDelay(now), sparsity))
 	w.probeLinks(now)
 	w.probeClients(now)
 	w.transferCostliestSessions()

@@ -53,7 +53,7 @@ type Policy struct {
 	spectatorInterval time.Duration
 	refusesJoins      bool
 	congestionEndTime env.Instant
-	// delayEndTime is when the last measured delay stops justifying transfers.
+	// delayEndTime is when the last measured delay stops justifying the steps that clients notice.
 	delayEndTime env.Instant
 
 	signals Signals
@@ -174,6 +174,9 @@ func (p *Policy) HasQueue() bool { return findLevel(p.queueDelay) >= LevelSlowSp
 
 // HasLongQueue is like [Policy.HasQueue] for the delay that limits the output.
 func (p *Policy) HasLongQueue() bool { return findLevel(p.queueDelay) >= LevelLimitOutput }
+
+// HasRecentDelay reports whether a measured delay supports the level, which a CPU shortage alone can raise too.
+func (p *Policy) HasRecentDelay(now env.Instant) bool { return now < p.delayEndTime }
 
 // IsMachineCongested reports whether the writes to both clients and hosts have recently waited in a long queue.
 func (p *Policy) IsMachineCongested(now env.Instant) bool { return now < p.congestionEndTime }

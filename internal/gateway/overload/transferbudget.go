@@ -38,7 +38,7 @@ func (p *Policy) refillTransfers(now env.Instant) {
 		p.delayEndTime = now.Add(transferHoldTime)
 	}
 	p.transfers.refill(p.limiter.rate)
-	if now >= p.delayEndTime {
+	if !p.HasRecentDelay(now) {
 		p.transfers.socketCount = 0
 	}
 }

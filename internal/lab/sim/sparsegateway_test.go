@@ -16,7 +16,7 @@ const impairedGateway = "gateway-0"
 
 // runSparseGatewayScenario gives each of a gateway's 66 links the sockets and edits of one in the full fleet.
 // It requires that no socket closes while impair runs, which must return within duration.
-func runSparseGatewayScenario(t *testing.T, duration time.Duration, impair func(c *countedCluster, gateway *machine)) {
+func runSparseGatewayScenario(t *testing.T, duration time.Duration, impair func(c *countedCluster, gateway *machine)) (editP99 time.Duration) {
 	const class = `{rooms: 3300, sockets: {min: 1, median: 3, mean: 4.5, max: 100}, edit_rate: 185, edit_size: 250,
   idle_share: 0.8, activity: {median: 1, mean: 3, max: 100}, cursors_per_edit: 4, subprotocol_share: 0.5, session_duration: 5m}`
 	const warmup, recoveryDuration = 3 * time.Second, 3 * time.Second
@@ -36,9 +36,11 @@ func runSparseGatewayScenario(t *testing.T, duration time.Duration, impair func(
 	require.True(t, c.world.RunUntil(recoveryTimeout, load.IsDone))
 
 	result := load.GetResult()
-	t.Logf("%d closes, p99 %v", load.GetProgress().CloseCount, result.Edits.GetQuantile(0.99))
+	editP99 = result.Edits.GetQuantile(0.99)
+	t.Logf("%d closes, p99 %v", load.GetProgress().CloseCount, editP99)
 	assert.NoError(t, result.Report.Err())
 	assert.Empty(t, result.Closes)
+	return editP99
 }
 
 func TestGatewayWithSparseLinksThatSuddenlyKeeps55PercentOfItsPacketsClosesNoSocket(t *testing.T) {
@@ -96,10 +98,19 @@ func TestGatewayThatStealTimeHasWarnedKeepsItsSocketsWith45PercentOfItsPackets(t
 	})
 }
 
+func TestStealTimeWithoutAQueueDelaysNoEdit(t *testing.T) {
+	editP99 := runSparseGatewayScenario(t, 4*time.Second, func(c *countedCluster, gateway *machine) {
+		gateway.process.CPUShortage = 1
+		c.world.RunFor(4 * time.Second)
+	})
+	assert.Less(t, editP99, 20*time.Millisecond)
+}
+
 func TestBroadcastsThatWaitForKeepalivesSurviveMovesAndACrashInTime(t *testing.T) {
 	runSparseGatewayScenario(t, 10*time.Second, func(c *countedCluster, _ *machine) {
 		for _, gateway := range c.cluster.listMachines(protocol.RoleGateway) {
 			gateway.process.CPUShortage = 1
+			addRoundTrip(100*time.Millisecond)(c, gateway.physicalName)
 		}
 		hosts := c.cluster.listMachines(protocol.RoleHost)
 		for index, host := range hosts[1:9] {
