@@ -83,9 +83,17 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+// recurseForever calls no other function, because a crash report names the innermost one.
+func recurseForever(depth int) int {
+	if depth == 0 {
+		return 0
+	}
+	return recurseForever(depth+1) + 1
+}
+
 type handler struct{ roomd.BaseHandler }
 
-func (h handler) OnFrame(room roomd.Object, socket roomd.Socket, frame roomd.Frame) (err error) {
+func (handler) OnFrame(room roomd.Object, socket roomd.Socket, frame roomd.Frame) (err error) {
 	switch command, argument, _ := strings.Cut(string(frame.Data), " "); command {
 	case "kill-once":
 		if os.Mkdir(argument, 0o700) == nil {
@@ -115,7 +123,7 @@ func (h handler) OnFrame(room roomd.Object, socket roomd.Socket, frame roomd.Fra
 	case "timer":
 		time.AfterFunc(100*time.Millisecond, func() { panic("in a timer") })
 	case "overflow":
-		return errors.Join(h.OnFrame(room, socket, frame))
+		recurseForever(1)
 	case "fatal":
 		new(sync.Mutex).Unlock()
 	case "memory":
@@ -274,7 +282,7 @@ func TestCrashFailsOnlyItsEventAndConfirmsOnlyItsRoom(t *testing.T) {
 	const faultyID = `test/"fäulty"`
 	for text, expectedCause := range map[string]string{
 		"exit":     "exit status 3",
-		"overflow": "stack overflow in sandbox_test.handler.OnFrame",
+		"overflow": "stack overflow in sandbox_test.recurseForever",
 		"fatal":    "fatal error",
 		"memory":   "it exceeded the memory limit",
 	} {
