@@ -5,10 +5,12 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/gateway/deadline"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// closeBatchSize is the number of sockets after which an iteration closes no further stream of the [closeQueue].
-const closeBatchSize = int(deadline.TickInterval / deadline.CloseDuration)
+// closeBatchDuration is the time after which an iteration closes no further stream of the [closeQueue]. The deadlines allow
+// for a tick that is this late. A fixed number of sockets would close too few per second when the loop's other work takes long.
+const closeBatchDuration = protocol.HandoffDeadline - deadline.MaxHandoffLimit
 
 // closeQueue bounds the closes of one iteration. It has the streams without waiting events whose owner is overdue.
 // The invariant is that the loop reads its links and checks its senders' deadlines between any two batches.
@@ -50,14 +52,13 @@ func (st *stream) handleOverdueOwner(now env.Instant) {
 
 func (w *worker) closeQueuedStreams() (hasMore bool) {
 	entries := &w.closeQueue.entries
-	for socketCount := 0; socketCount < closeBatchSize && entries.Len() > 0; {
+	for endTime := w.loop.Now().Add(closeBatchDuration); entries.Len() > 0 && w.loop.Now() < endTime; {
 		entry := entries.PopFront()
 		st := entry.stream
 		st.isCloseQueued = false
 		switch {
 		case st.state == streamForgotten:
 		case st.handoff.IsDeadlineRunning() && st.handoff.ConfirmedTime <= entry.confirmedTime && st.hasClients():
-			socketCount += st.openSocketCount
 			st.closeForOverdueOwner()
 		default:
 			st.startTicking()

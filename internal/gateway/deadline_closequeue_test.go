@@ -14,25 +14,52 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-// starvedCloseDuration is what a close takes on a loop that gets a fifth of a core.
-const starvedCloseDuration = 250 * time.Microsecond
-
-// latePostLoop runs a posted batch just after the stop for the previous one. Like the reactor, it thus reads its links in between.
-type latePostLoop struct{ env.Loop }
-
-func (l latePostLoop) Post(callback func()) {
-	l.AfterFunc(time.Duration(closeBatchSize+1)*starvedCloseDuration, callback)
+// loopSpeed has the durations of a loop's work.
+type loopSpeed struct {
+	closeDuration time.Duration
+	// otherWorkDuration is the time between two batches of closes, in which the loop reads its links.
+	otherWorkDuration time.Duration
 }
 
-// runWithSlowCloses stops the gateway for starvedCloseDuration per close, after each callback that has closed sockets.
-func (c *idleTakeover) runWithSlowCloses(isDone func() bool) {
-	c.worker.closeQueue.job = env.NewBatchJob(latePostLoop{c.process}, c.worker.closeQueuedStreams)
+// starvedLoop gets a fifth of a core.
+var starvedLoop = loopSpeed{closeDuration: 250 * time.Microsecond, otherWorkDuration: 250 * time.Microsecond}
+
+// slowCloseLoop has a clock that each close of the current batch advances. It posts the next batch for after the other work.
+type slowCloseLoop struct {
+	env.Loop
+	loopSpeed
+	worker *worker
+	// initialOpenCount is the number of sockets at the start of the batch.
+	initialOpenCount int
+}
+
+func (l *slowCloseLoop) measureBatch() time.Duration {
+	return time.Duration(l.initialOpenCount-len(l.worker.socketsByID)) * l.closeDuration
+}
+
+func (l *slowCloseLoop) Now() env.Instant { return l.Loop.Now().Add(l.measureBatch()) }
+
+func (l *slowCloseLoop) Post(callback func()) {
+	l.AfterFunc(l.measureBatch()+l.otherWorkDuration, callback)
+}
+
+func (l *slowCloseLoop) runBatch() (hasMore bool) {
+	w := l.worker
+	l.initialOpenCount, w.loop = len(w.socketsByID), l
+	defer func() { w.loop = l.Loop }()
+	return w.closeQueuedStreams()
+}
+
+// runWithSlowCloses stops the gateway for speed.closeDuration per close, after each callback that has closed sockets.
+func (c *idleTakeover) runWithSlowCloses(speed loopSpeed, isDone func() bool) {
+	loop := &slowCloseLoop{Loop: c.worker.loop, loopSpeed: speed, worker: c.worker}
+	c.worker.closeQueue.job = env.NewBatchJob(loop, loop.runBatch)
 	for openCount := len(c.worker.socketsByID); !isDone(); {
 		c.waitUntil(func() bool { return isDone() || len(c.worker.socketsByID) < openCount })
 		closeCount := openCount - len(c.worker.socketsByID)
 		openCount -= closeCount
 		c.process.Pause()
-		c.RunUntil(time.Duration(closeCount)*starvedCloseDuration, isDone)
+		c.RunUntil(time.Duration(closeCount)*speed.closeDuration, isDone)
 		c.process.Resume()
 	}
 }
@@ -57,7 +84,7 @@ func TestSlowClosesOfIdleRoomsDoNotDelayTheAnswerToASender(t *testing.T) {
 	c.target.process.AfterFunc(deadline.TickInterval, func() { a.commitEvents(newBroadcast("answer")) })
 	c.target.process.AfterFunc(0, c.process.Resume)
 
-	c.runWithSlowCloses(func() bool { return slices.Contains(sender.messages, "answer") || sender.isClosed() })
+	c.runWithSlowCloses(starvedLoop, func() bool { return slices.Contains(sender.messages, "answer") || sender.isClosed() })
 	assert.Less(t, c.Now().Sub(sendTime), protocol.HandoffDeadline)
 	assert.False(t, sender.isClosed())
 	c.target.isHolding = false
@@ -72,9 +99,21 @@ func TestOverdueIdleRoomThatResumesBeforeItsCloseStaysOpen(t *testing.T) {
 	c.target.process.AfterFunc(0, c.process.Resume)
 	endTime := c.Now().Add(protocol.HandoffDeadline)
 
-	c.runWithSlowCloses(func() bool { return c.Now() >= endTime })
+	c.runWithSlowCloses(starvedLoop, func() bool { return c.Now() >= endTime })
 	assert.Positive(t, c.countClients((*client).isClosed))
 	assert.Less(t, c.countClients((*client).isClosed), roomCount/4)
+}
+
+// The gateways of a zone that is cut off have iterations of about 100 ms. See journal/fleet-late-closes.md.
+func TestLoopWithLongIterationsClosesAllSocketsWithinTheHandoffDeadline(t *testing.T) {
+	const roomCount = 4000
+	c := prepareIdleTakeover(t, roomCount, "")
+	c.worker.closeSlack.MachineLoopCount = 2
+	c.removeOwner()
+	endTime := c.worker.parkedStreams.confirmedTime.Add(protocol.HandoffDeadline)
+	speed := loopSpeed{closeDuration: deadline.CloseDuration, otherWorkDuration: 100 * time.Millisecond}
+	c.runWithSlowCloses(speed, func() bool { return c.Now() >= endTime })
+	assert.Equal(t, roomCount, c.countClients((*client).isClosed))
 }
 
 // Another gateway may have edited any of these rooms. See journal/starved-takeover.md.
@@ -86,6 +125,6 @@ func TestStarvedLoopClosesThousandsOfIdleSocketsWithinTheHandoffDeadline(t *test
 	c := prepareIdleTakeover(t, roomCount, "")
 	c.removeOwner()
 	endTime := c.worker.parkedStreams.confirmedTime.Add(protocol.HandoffDeadline)
-	c.runWithSlowCloses(func() bool { return c.Now() >= endTime })
+	c.runWithSlowCloses(starvedLoop, func() bool { return c.Now() >= endTime })
 	assert.Equal(t, roomCount, c.countClients((*client).isClosed), "closed sockets at the deadline")
 }
