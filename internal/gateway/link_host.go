@@ -67,7 +67,7 @@ func (w *worker) connectHost(incarnation protocol.Incarnation, address string, n
 		h.dialHost(address, now)
 	}
 	h.updateKeepalives(now)
-	if h.failureCount > 0 && !h.isEstablished() {
+	if h.hasFailed() {
 		return nil
 	}
 	return h
@@ -96,6 +96,9 @@ func (h *hostLink) dialHost(address string, now env.Instant) {
 }
 
 func (h *hostLink) isEstablished() bool { return h.link != nil && h.link.IsEstablished() }
+
+// hasFailed reports whether the host's last link has failed, and no later one is established.
+func (h *hostLink) hasFailed() bool { return h.failureCount > 0 && !h.isEstablished() }
 
 // isNeeded reports whether a stream uses the link, or has recently tried to.
 func (h *hostLink) isNeeded(now env.Instant) bool {

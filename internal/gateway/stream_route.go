@@ -24,6 +24,9 @@ const (
 	// ownerProbeDelay is how long a stream waits for the removal of an unreachable
 	// owner. After that it also asks other hosts, in case the room has moved.
 	ownerProbeDelay = 1200 * time.Millisecond
+	// longSearchHostCount is the number of unreachable hosts after which a search checks whether any host is reachable.
+	// Ranking all of them one by one takes cubic time: milliseconds per stream with 300 hosts.
+	longSearchHostCount = 8
 )
 
 var retryBackoff = flow.Backoff{Min: deadline.TickInterval, Max: 200 * time.Millisecond}
@@ -130,7 +133,10 @@ func (st *stream) selectHost(now env.Instant) *hostLink {
 			return host
 		}
 	}
-	for {
+	for triedCount := 0; ; triedCount++ {
+		if triedCount == longSearchHostCount && w.redialIfAllUnreachable(st.room.Type(), st.refusingHosts, now) {
+			return nil
+		}
 		member := w.view.PlaceRoomEvenly(st.room, 0, cmp.Or(st.owner, st.previousOwner), excluded...)
 		if member == nil {
 			// A draining host takes no new room, but it may own this one.
@@ -157,12 +163,32 @@ func (st *stream) mayProbeOwner(now env.Instant) bool {
 
 func (w *worker) findHostOfType(name string, excluded []protocol.Incarnation) *protocol.Member {
 	for _, host := range w.view.ListMembers(protocol.RoleHost) {
-		hasType := slices.ContainsFunc(host.RoomTypes, func(t protocol.RoomType) bool { return t.Name == name })
-		if hasType && !slices.Contains(excluded, host.Incarnation) {
+		if isCandidateHost(host, name, excluded) {
 			return host
 		}
 	}
 	return nil
+}
+
+func isCandidateHost(host *protocol.Member, typeName string, excluded []protocol.Incarnation) bool {
+	hasType := slices.ContainsFunc(host.RoomTypes, func(t protocol.RoomType) bool { return t.Name == typeName })
+	return hasType && !slices.Contains(excluded, host.Incarnation)
+}
+
+// redialIfAllUnreachable reports whether a search among the hosts of typeName would fail. If so, it makes that search's dials.
+func (w *worker) redialIfAllUnreachable(typeName string, excluded []protocol.Incarnation, now env.Instant) bool {
+	hosts := w.view.ListMembers(protocol.RoleHost)
+	for _, host := range hosts {
+		if h := w.hosts[host.Incarnation]; isCandidateHost(host, typeName, excluded) && (h == nil || !h.hasFailed()) {
+			return false
+		}
+	}
+	for _, host := range hosts {
+		if isCandidateHost(host, typeName, excluded) {
+			w.connectHost(host.Incarnation, host.Address, now)
+		}
+	}
+	return true
 }
 
 // isUnknownType is false in a cluster without hosts, and for a type that a host has recently had, because clients do not retry an unknown type.
