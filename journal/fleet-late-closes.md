@@ -10,7 +10,7 @@
 | Rooms | [M] Records | Wait (s) | [I] Cause |
 |---|---|---|---|
 | 12 | Client and gateway are in the cut zone. A frame became due as the cut began, and the Close frame came late on a healthy path. | 2.24 to 3.94 | roomd, see the next section |
-| 1 | The same gateway side, with a path that was down for 7 s | 2.47 | Probably the same |
+| 1 | The gateway is in the cut zone, and the path to its client was down for 7 s | 2.47 | Probably the same |
 | 13 | The client is in the cut zone, and its gateway is not. It sent an edit during the cut, got the epoch message at the heal, and waited for the answer. | 2.41 to 4.69 | See [a late epoch message](#an-epoch-message-that-the-cut-delayed) |
 | 3 | Two are before the faults, on the generators with the third and fifth highest p99. One follows a path that was down. | 2.31 to 2.89 | The generators' routes. They were not traced. |
 
@@ -25,7 +25,7 @@
 | In the second after that | Under 60 | Up to 5,000 |
 
 [M] Those later counts are often just above a multiple of 250, such as 2,509, 2,260 and 1,770. That was the size of a [batch of closes](starved-takeover.md), which is new in this run.
-[I] The loops therefore had 7 to 11 iterations per second, and the batches limited them to about 2,500 closes per second. **Wrong guess: mirrors.** Four late gateways' logs have no mirror in those seconds.
+[I] The loops therefore had 7 to 11 iterations per second, and the batches limited them to about 2,500 closes per second. **Wrong guess: mirrors.** Only 11 of that zone's gateways mirrored at any time, but nearly all closed late.
 
 **A batch now lasts up to 100 ms instead of 250 sockets.** The deadlines already allow for a tick that is this late.
 [M] In `TestLoopWithLongIterationsClosesAllSocketsWithinTheHandoffDeadline`, other work takes 100 ms per iteration. 798 of 4,000 sockets closed in time before, and all do now.
