@@ -46,6 +46,8 @@ type room struct {
 	restartCost time.Duration
 	meter       storageMeter
 	discards    discardTracker
+	// clientRecordMissCount counts the cache misses of readClientRecord, up to prefetchMissCount.
+	clientRecordMissCount uint8
 
 	decodedState
 }

@@ -41,7 +41,7 @@ func (r *room) chooseSessionKey(request *protocol.Request) string {
 
 func (r *room) readSession(key string) (session *sessionRecord, found bool) {
 	session = new(sessionRecord)
-	return session, r.readRecord(key, session)
+	return session, r.readClientRecord(key, session)
 }
 
 // attachSession resumes or begins a session on the socket at address. It closes the

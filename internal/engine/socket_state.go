@@ -94,7 +94,7 @@ func (r *room) findSocket(address socketAddress) *socketState {
 		return socket
 	}
 	var record socketRecord
-	if r.readRecord(address.toKey(), &record) {
+	if r.readClientRecord(address.toKey(), &record) {
 		r.sockets[address] = r.newSocketState(address, record)
 	}
 	return r.sockets[address]

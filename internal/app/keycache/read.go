@@ -43,6 +43,19 @@ func (c *Cache) Get(key string) (value string, found bool) {
 	return c.entries.Get(key)
 }
 
+// NeedsLoad reports whether [Cache.Get] of key would load a page.
+func (c *Cache) NeedsLoad(key string) bool {
+	_, found := c.entries.Get(key)
+	return !found && !c.complete.contains(key) && !c.scanPage.contains(key)
+}
+
+// Prefetch loads one page of up to MaxPageSize, from the first key in [start, end) that is in no complete range.
+func (c *Cache) Prefetch(start, end string) {
+	if start = c.complete.skipForward(start); start < end {
+		c.loadPage(start, end, false, MaxPageSize)
+	}
+}
+
 // Ascend iterates over [start, end) in ascending order. It seeks again whenever the cache
 // has changed, so the loop body may use the cache, and later steps see its writes.
 // A key or value that outlives the turn should be cloned, because it can retain a whole page.
