@@ -58,6 +58,10 @@ func (st *stream) classifyWait(event *retainedEvent) eventWait {
 		wait.acceptTime = min(event.acceptance.getTimeOr(s.lastActive), s.lastActive)
 		return wait
 	}
+	if event.Kind == protocol.EventOpen && event.Request.IsTransfer() {
+		// The client still has its old connection, which it would lose if this open committed after its own had closed.
+		return wait
+	}
 	// Delivery has not paused while the socket receives output, even if its frames wait in a long queue.
 	outputTime := max(s.replyTime, st.conversionTime, st.broadcasts.getLastTime(s.id), st.taggedBroadcasts.getLastTime(s))
 	wait.pauseStart = max(wait.acceptTime, outputTime)
