@@ -60,6 +60,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [Half the packets for a starved gateway](gateway-packets.md)
 - [Mirrored links](link-mirrors.md)
 - [The gateways in the third fleet run](fleet-third-run-gateways.md)
+- [The deploy's closes in the fourth fleet run](fleet-fourth-run-deploy.md)
 - [Late closes and lost output in the fourth fleet run](fleet-late-closes.md)
 - [How long a cursor waits for a packet](presence-delay.md)
 - [Presence in a crowd](presence-budget.md)

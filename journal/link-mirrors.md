@@ -49,7 +49,7 @@ With every link of `TestSeeds` forced to mirror and defer, 200 seeds violated no
 That run had no wire monitor, which expects each message on its own connection. The ordinary seeds have at most 8 hosts, and so mirror nothing.
 `TestMirroredLinksKeepThePromisesDuringFaults` therefore kills, pauses, restarts and isolates 16 hosts at random while a gateway mirrors. 20 seeds violated no promise.
 
-On real processes with TLS, 12 hosts and a gateway that was stopped for 85% of the time, all 12 links were mirrored, and a deploy kept every promise (one run). **No fleet has run mirrors.**
+On real processes with TLS, 12 hosts and a gateway that was stopped for 85% of the time, all 12 links were mirrored, and a deploy kept every promise (one run). The [fourth fleet run](fleet-fourth-run-deploy.md#mirrors) was the first with mirrors.
 
 ## Decisions
 
