@@ -88,7 +88,8 @@ func (s *socketState) rebindTo(event *app.Event, cursor *protocol.ReplayCursor) 
 	r.putKey(originPrefix+s.record.originKey, address.toKey())
 
 	rebind := &protocol.Rebind{
-		Origin: origin.SocketKey, OriginStream: origin.stream, Count: s.record.rebindCount, CanReplay: s.record.canReplay, Cursor: cursor,
+		Origin: origin.SocketKey, OriginStream: origin.stream, Count: s.record.rebindCount, Epoch: r.config.Epoch,
+		CanReplay: s.record.canReplay, Cursor: cursor,
 	}
 	s.emitOutput(protocol.Output{Kind: protocol.OutputRebind, FrameCount: frameCount, Payload: wire.Append(nil, rebind)})
 	if cursor != nil {

@@ -76,6 +76,7 @@ func (s *socket) queueWelcome(accept *protocol.Output) {
 	}
 	if arrived := s.session.arrival; arrived != nil {
 		welcome.Transferred, welcome.Replayed = arrived.Cursor == nil, arrived.Cursor != nil
+		welcome.Epoch = uint64(arrived.Epoch)
 	}
 	s.session.position = positionUnsupported
 	if accept.CanReplay {

@@ -38,7 +38,7 @@ func (c *cluster) openArrival() (*client, *attachment) {
 	a := c.host.getLastAttachment()
 	require.Equal(c.t, otherGatewaySocket, a.events[0].Request.Replaces)
 	a.committedCount++
-	payload := wire.Append(nil, &protocol.Rebind{Origin: otherGatewaySocket, OriginStream: 1, Count: 1})
+	payload := wire.Append(nil, &protocol.Rebind{Origin: otherGatewaySocket, OriginStream: 1, Count: 1, Epoch: a.host.epoch})
 	a.sendOutputs(protocol.Output{Kind: protocol.OutputRebind, Socket: a.getSocket(0), Payload: payload})
 	c.host.isHolding = false
 	c.RunFor(settleTime)

@@ -34,6 +34,8 @@ type Rebind struct {
 	OriginStream StreamID
 	// Count numbers the socket's rebinds from 1.
 	Count uint16
+	// Epoch is that of the rebind's turn, and of its welcome. A later owner may deliver it, followed by more output of that epoch.
+	Epoch Epoch
 	// CanReplay is like that of an OutputAccept.
 	CanReplay bool
 	// Cursor is nil for a transfer.
@@ -44,6 +46,7 @@ func (r *Rebind) VisitFields(c *wire.Codec) {
 	r.Origin.VisitFields(c)
 	wire.Uint(c, &r.OriginStream)
 	wire.Uint(c, &r.Count)
+	wire.Uint(c, &r.Epoch)
 	if c.HasMoreIf(r.CanReplay) {
 		wire.Bool(c, &r.CanReplay)
 		wire.Optional(c, &r.Cursor)
