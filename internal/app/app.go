@@ -23,6 +23,8 @@ type Application interface {
 	RoomTypes() []protocol.RoomType
 	// AutoResponses returns the frames that gateways answer for rooms of roomType.
 	AutoResponses(roomType string) []protocol.AutoResponse
+	// GetResumeGracePeriod returns how long a socket of a room of roomType can stay suspended.
+	GetResumeGracePeriod(roomType string) time.Duration
 	// NewRoom returns a room with an empty cache. It runs no application code.
 	NewRoom(config RoomConfig) Room
 }
@@ -108,6 +110,7 @@ const (
 	EventStreamEnd
 	// EventAlarm runs the earliest timed work that is due at Time, if any: an alarm,
 	// the expiry of sessions, or the report of a task that an earlier epoch started.
+	// If none is due, it limits the remaining time of each suspended socket to one grace period.
 	EventAlarm
 	// EventTaskResult delivers TaskResult, the return value of a [Task].
 	EventTaskResult

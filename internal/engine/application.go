@@ -8,6 +8,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"time"
 
 	"golang.org/x/net/http/httpguts"
 
@@ -186,6 +187,13 @@ func (a application) AutoResponses(roomType string) []protocol.AutoResponse {
 		return root.autoResponses
 	}
 	return nil
+}
+
+func (a application) GetResumeGracePeriod(roomType string) time.Duration {
+	if root := a[roomType]; root != nil {
+		return root.ResumeGracePeriod
+	}
+	return 0
 }
 
 // ListDevPages implements devpage.Source.

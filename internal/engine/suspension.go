@@ -57,6 +57,32 @@ func (s *socketState) endSuspension() {
 	}
 }
 
+// limitSuspensions begins each suspension again whose end is over one grace period away, as it is after a step back of the
+// wall clock, or a move from a host whose clock was ahead. The host requests this with an alarm for which no timer is due.
+// startKey is empty, or the subject of a timerSuspensionSweep.
+func (r *room) limitSuspensions(startKey string) {
+	if r.record.suspendedCount == 0 {
+		return
+	}
+	latestEnd := r.turn.getUnixMilli() + r.definition.ResumeGracePeriod.Milliseconds()
+	var lateTimers []timer
+	for key := range r.cache.Ascend(max(startKey, timer{time: latestEnd + 1}.toKey()), getPrefixEnd(timerPrefix)) {
+		if late := parseTimerKey(key); late.kind == timerSuspension {
+			if lateTimers = append(lateTimers, late); len(lateTimers) > maxSuspensionsPerTurn {
+				break
+			}
+		}
+	}
+	for index, late := range lateTimers {
+		if index == maxSuspensionsPerTurn {
+			r.addTimer(timer{alwaysDue, timerSuspensionSweep, late.toKey()})
+		} else if socket := r.findSocket(parseSocketKey(late.subject)); socket != nil {
+			socket.endSuspension()
+			socket.beginSuspension()
+		}
+	}
+}
+
 // closeSuspendedSocket handles a timerSuspension.
 func (r *room) closeSuspendedSocket(key string) {
 	if socket := r.findSocket(parseSocketKey(key)); socket != nil {

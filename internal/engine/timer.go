@@ -16,16 +16,17 @@ const alwaysDue = 1
 type timerKind byte
 
 const (
-	timerNone          timerKind = iota
-	timerAlarm                   // the subject is an object's prefix
-	timerSessionExpiry           // the subject is a session's key
-	timerTaskCheck               // no subject
-	timerClose                   // the subject is a socket's key, and the value a closeRecord
-	timerAlarmSweep              // the subject is the key at which deleteOrphanedAlarms continues
-	timerMessageCheck            // no subject
-	timerReceiptSweep            // the subject is the key at which sweepReceipts continues
-	timerSuspension              // the subject is a suspended socket's key; it needs stored format 6
-	timerCopy                    // no subject; it needs stored format 6
+	timerNone            timerKind = iota
+	timerAlarm                     // the subject is an object's prefix
+	timerSessionExpiry             // the subject is a session's key
+	timerTaskCheck                 // no subject
+	timerClose                     // the subject is a socket's key, and the value a closeRecord
+	timerAlarmSweep                // the subject is the key at which deleteOrphanedAlarms continues
+	timerMessageCheck              // no subject
+	timerReceiptSweep              // the subject is the key at which sweepReceipts continues
+	timerSuspension                // the subject is a suspended socket's key; it needs stored format 6
+	timerCopy                      // no subject; it needs stored format 6
+	timerSuspensionSweep           // the subject is the key at which limitSuspensions continues; it needs stored format 6
 )
 
 // timer is stored work that needs a turn without any input. Timers sort by time,
@@ -76,7 +77,13 @@ func (r *room) takeDueTimer() (due timer, value string) {
 }
 
 func (r *room) runDueTimer() error {
+	if r.findEarliestTimer().time > r.turn.getUnixMilli() {
+		r.limitSuspensions("")
+		return nil
+	}
 	switch due, value := r.takeDueTimer(); due.kind {
+	case timerSuspensionSweep:
+		r.limitSuspensions(due.subject)
 	case timerAlarm:
 		return r.runAlarm(due)
 	case timerTaskCheck:

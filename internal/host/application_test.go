@@ -44,6 +44,8 @@ func (a *testApplication) RoomTypes() []protocol.RoomType {
 
 func (*testApplication) AutoResponses(string) []protocol.AutoResponse { return nil }
 
+func (*testApplication) GetResumeGracePeriod(string) time.Duration { return 0 }
+
 func (a *testApplication) NewRoom(config app.RoomConfig) app.Room {
 	a.instanceCount++
 	return &counterRoom{application: a, config: config, isLoaded: config.IsEmpty, values: map[string]string{}}

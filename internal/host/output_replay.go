@@ -29,6 +29,8 @@ type replayState struct {
 	// ReplayState is as of the last turn, except that Unicasts is as of the last submitted commit.
 	protocol.ReplayState
 	tail replay.Tail
+	// hasLimitedSuspensions is set by an early alarm, until the wall clock steps. See hasProlongedSuspension.
+	hasLimitedSuspensions bool
 }
 
 // restoreReplay follows restoreOutbox.

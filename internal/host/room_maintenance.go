@@ -101,7 +101,18 @@ func (r *room) getAlarmDelay() (time.Duration, bool) {
 	if alarmTime == 0 {
 		return 0, false
 	}
-	return max(0, time.UnixMilli(alarmTime).Sub(r.host.loop.WallTime())), true
+	delay := max(0, time.UnixMilli(alarmTime).Sub(r.host.loop.WallTime()))
+	if r.hasProlongedSuspension(delay) {
+		return 0, true
+	}
+	return delay, true
+}
+
+// hasProlongedSuspension reports whether a suspended socket's timer was set by a clock that was ahead of this host's.
+// The turn of an early alarm corrects it. That is tried once, because a room that cannot run postpones all of its timers.
+func (r *room) hasProlongedSuspension(alarmDelay time.Duration) bool {
+	return r.hasSuspendedSockets() && !r.replay.hasLimitedSuspensions &&
+		alarmDelay > r.host.config.Application.GetResumeGracePeriod(r.id.Type())
 }
 
 func (r *room) scheduleAlarm() {
@@ -123,6 +134,9 @@ func (h *Host) checkClockStep() {
 	}
 	h.clockOffset = offset
 	for _, r := range h.rooms.Items {
+		if r.replay != nil {
+			r.replay.hasLimitedSuspensions = false
+		}
 		if r.alarmTimer != nil {
 			r.scheduleAlarm()
 		}
@@ -143,6 +157,9 @@ func (r *room) queueAlarmIfDue() (isDue bool) {
 	if delay, hasAlarm := r.getAlarmDelay(); !hasAlarm || delay > 0 {
 		r.scheduleAlarm()
 		return false
+	}
+	if r.replay != nil && r.getMetadata().AlarmTime > r.host.loop.WallTime().UnixMilli() {
+		r.replay.hasLimitedSuspensions = true
 	}
 	r.queueEvent(nil, app.Event{Kind: app.EventAlarm})
 	return true

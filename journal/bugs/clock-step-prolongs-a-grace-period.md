@@ -7,7 +7,10 @@
 **Cause.** `beginSuspension` stores the end of the period as a time of the wall clock, and the room's alarm fires at that time.
 The host's clock was ahead when the period began, and then stepped back. The period is then longer by that step. A step forward shortens it, which costs only the replay.
 
-**Not fixed.** A room may be unloaded or moved during the period, so a monotonic timer is not enough.
-A host that notices a step back, or takes over a room, could move every end that is more than one period away.
+**Fix.** A room may be unloaded or moved during the period, so a monotonic timer is not enough. If a room has a suspended socket, and its alarm is over one period away,
+its host runs the alarm early. That turn begins each such suspension again, 256 per turn. The host tries this once per ownership or step, because a room that cannot run postpones its timers.
+No turn is added while the clocks agree. A socket now leaves within one period of a large step, and within two of a step that is shorter than a period.
 
-**Test.** `TestGracePeriodEndsAfterAClockStepsBack` is an expected failure.
+A periodic check was rejected: it would wake every room with a suspended socket after a gateway's crash.
+
+**Test.** `TestGracePeriodEndsAfterAClockStepsBack`, for a step and for a takeover.
