@@ -20,7 +20,7 @@ Only the last was built. The others were rejected by reasoning, not by measureme
 | Conditional write, merge by character ID | Chosen. |
 
 The room gains one generic operation, `merge` with `expected`, and knows nothing of text. It serializes the writes, so
-the IDs need no tombstones and no ordering rule. The merge is idempotent: after a lost acknowledgment, the snapshot
+the IDs need no ordering rule. Only [undo](bugs/whiteboard-page-loses-or-doubles-text.md) needs tombstones. The merge is idempotent: after a lost acknowledgment, the snapshot
 shows which IDs arrived. The caret is anchored to an ID. Entries without IDs use indexes, so old boards need no migration.
 
 ## Costs

@@ -1,36 +1,105 @@
 // Undo across pages, without a browser or a room.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { expectFailure } from "../../sdk/js/test/known-issue.js";
 import { TextHistory } from "./web/history.js";
-import { TextDraft, decodeCharacters } from "./web/text.js";
 
-/** Two pages delete "one " and "two" in turn, and undo in turn. Returns the resulting text. */
-function deleteAndRestoreWords(textIds) {
-  let entry = { text: "one two", textIds };
-  const commitEdit = (edit) => {
-    const draft = new TextDraft();
-    edit(decodeCharacters(entry), draft);
-    entry = draft.mergeText(entry);
+let pageCount = 0;
+
+/** A page that edits the `entry` of `room`. It has its own instance of text.js, and thus its own IDs. */
+async function createPage(room) {
+  const { TextDraft, buildSavedIdRanges, decodeCharacters } = await import(`./web/text.js?page=${pageCount++ % 3}`);
+  const history = new TextHistory();
+  let [committed, draft] = [room.entry, new TextDraft()];
+  const getCharacters = () => decodeCharacters(draft.mergeText(committed));
+  const page = {
+    getText: () => draft.mergeText(committed).text,
+    replaceRange(start, end, text = "") {
+      const [characters, codePoints] = [getCharacters(), [...text]];
+      const result = draft.replaceRange(characters, start, end, codePoints);
+      history.recordInput({ characters, start, end, codePoints, result }, "insertFromPaste", true);
+      return page;
+    },
+    revertStep(isRedo = false) {
+      history.revertStep(isRedo, getCharacters(), draft);
+      return page;
+    },
+    receiveEntry() {
+      draft.confirmInsertions((committed = room.entry));
+      return page;
+    },
+    saveDraft() {
+      page.receiveEntry();
+      if (draft.hasChanges(committed)) room.entry = { ...draft.mergeText(committed), savedIdRanges: buildSavedIdRanges(committed) };
+      page.receiveEntry();
+      assert.ok(!draft.hasChanges(committed));
+      draft = new TextDraft();
+    },
   };
-  const histories = [new TextHistory(), new TextHistory()];
-  for (const [index, end] of [4, 3].entries()) {
-    commitEdit((characters, draft) => {
-      const result = draft.replaceRange(characters, 0, end, []);
-      histories[index].recordInput({ characters, start: 0, end, codePoints: [], result }, "deleteContentBackward", true);
-    });
-  }
-  assert.equal(entry.text, "");
-  for (const history of histories) commitEdit((characters, draft) => history.revertStep(false, characters, draft));
-  return entry.text;
+  return page;
 }
 
-test("restored words that were typed in sequence keep their order", () => {
-  assert.equal(deleteAndRestoreWords([[0, 7]]), "one two");
+for (const [name, textIds] of [["in sequence", [[0, 7]]], ["in reverse order", [[3, 4], [0, 3]]]]) {
+  test(`restored words that were typed ${name} keep their order`, async () => {
+    const room = { entry: { text: "one two", textIds } };
+    const pages = [await createPage(room), await createPage(room)];
+    pages[0].replaceRange(0, 4).saveDraft();
+    pages[1].receiveEntry().replaceRange(0, 3).saveDraft();
+    assert.equal(room.entry.text, "");
+    for (const page of pages) page.receiveEntry().revertStep().saveDraft();
+    assert.equal(room.entry.text, "one two");
+  });
+}
+
+test("no page ever shows two characters in both orders", async () => {
+  for (let seed = 1; seed <= 200; seed++) {
+    let state = seed * 7919;
+    const drawInteger = (limit) => (state = (state * 48271) % 2147483647) % limit;
+    const room = { entry: { text: "ABCDEFGH" } };
+    const pages = [await createPage(room), await createPage(room), await createPage(room)];
+    const orderedPairs = new Set();
+    const checkOrder = (text) => {
+      [...text].forEach((first, index) => {
+        for (const second of text.slice(index + 1)) {
+          orderedPairs.add(first + second);
+          if (orderedPairs.has(second + first)) assert.fail(`seed ${seed}: "${text}" reorders or repeats ${first} and ${second}`);
+        }
+      });
+    };
+    checkOrder(room.entry.text);
+    for (let step = 0; step < 60; step++) {
+      const page = pages[drawInteger(pages.length)];
+      const { length } = page.getText();
+      const start = drawInteger(length + 1);
+      const end = Math.min(length, start + drawInteger(4));
+      const actions = [
+        () => page.replaceRange(start, end, String.fromCodePoint(0x100 + 2 * step, 0x101 + 2 * step)),
+        () => page.replaceRange(start, end),
+        () => page.revertStep(),
+        () => page.revertStep(drawInteger(2) === 0),
+        page.receiveEntry,
+        page.saveDraft,
+      ];
+      actions[drawInteger(actions.length)]();
+      checkOrder(page.getText());
+    }
+  }
 });
 
-// See journal/bugs/whiteboard-page-loses-or-doubles-text.md.
-test("restored words keep their order if the second was typed first", expectFailure(/twoone/, () => {
-  const text = deleteAndRestoreWords([[3, 4], [0, 3]]);
-  assert.equal(text, "one two", `the text is "${text}"`);
-}));
+test("an entry keeps the latest 256 runs of tombstones, and older deletions can still be undone", async () => {
+  const text = "ab".repeat(300);
+  const room = { entry: { text } };
+  const [first, second] = [await createPage(room), await createPage(room)];
+  first.replaceRange(0, 1).saveDraft();
+  for (let index = 1; index < 300; index++) second.receiveEntry().replaceRange(index, index + 1).saveDraft();
+  assert.deepEqual([room.entry.tombstones.length, room.entry.tombstones[0][0]], [256, 2 * (300 - 256)]);
+  first.receiveEntry().revertStep().saveDraft();
+  assert.equal(room.entry.text, `a${"b".repeat(300)}`);
+});
+
+test("invalid tombstones change no text", async () => {
+  for (const tombstones of ["x", [null], [[9, 2 ** 40, 0, 1]], [[0, 2, 1, 1]], [[9, 1, -1, 1], [9, 1, 99, 1]]]) {
+    const room = { entry: { text: "ac", tombstones } };
+    (await createPage(room)).replaceRange(1, 1, "b").saveDraft();
+    assert.equal(room.entry.text, "abc");
+  }
+});

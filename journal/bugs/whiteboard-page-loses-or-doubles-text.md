@@ -12,7 +12,7 @@
 | On a silently stalled connection, the page gave no warning for 30 s. | Only a closed socket counted as a reason. | It warns once changes have had no answer for 3 s. |
 | A message of spaces was sent, and a long checklist item was one cut line. | Only an empty input was refused, and an item was an `input`. | Blank text is dropped, and an item is a `textarea` that grows to 10 lines. |
 | A word that two pages had deleted concurrently returned twice if both undid that. | Each restored it with new IDs, and only its own history knew which characters those replaced. | The entry's `restoredIds` stores that, and a merge keeps one character per original ID. |
-| Adjacent words that two pages deleted and restored in turn changed order. | Both had the same predecessors, and the later restoration went first. | The original IDs order such text. That is right if one page typed it in sequence; any other case would need tombstones. |
+| Adjacent words that two pages deleted and restored in turn changed order. | Both had the same predecessors, and the later restoration went first. | Ordering by original ID was right only if one page had typed the text in sequence. The entry now stores `tombstones` (`sequence.js`), and a restored character takes its own. |
 
 Telling a page that its deletion had no effect was rejected: the user who deleted second could then not undo at all.
 
@@ -21,6 +21,7 @@ A restored character gets a new ID. With its old one, a committed text that prec
 
 **Cost.** An entry has about 36 more bytes for each of the last 64 pages that edited its text. If 64 others edit it during an outage, the page
 saves its unconfirmed insertion again. The browser's Redo menu item stays disabled, since its own stack is empty; the shortcuts work.
+Tombstones add up to 256 runs, about 10 KB, to an entry and to each of its edits. An undo of an older deletion falls back to the order of the original IDs.
 Deleting several items without moving the pointer needs a pause between the clicks.
 
-**Test.** `examples/whiteboard/editing.test.js`. The order of text that was not typed in sequence is still open, and an expected failure in `history.test.js`.
+**Test.** `examples/whiteboard/editing.test.js`. In `history.test.js`, three pages edit at random, and none may show two characters in both orders; without tombstones, seed 2 failed.

@@ -102,6 +102,7 @@ export class TextHistory {
   /**
    * Returns the index in `characters` at which `deleted` returns: after its predecessors. Text that another page has
    * restored there has no known order with it, so the original IDs decide, which is right for text typed in sequence.
+   * A merge overrides this index for each character that still has a tombstone.
    */
   #findRestorationIndex(characters, { deleted, predecessorRuns, successorRuns }) {
     const [predecessorIds, successorIds] = [decodeIdSet(predecessorRuns), decodeIdSet(successorRuns)];

@@ -9,6 +9,8 @@
 // The text alone does not show whether an insertion was never saved, or was saved and then deleted by another page.
 // Each edit therefore also stores its page's [FIRST_ID, nextId] in the entry's `savedIdRanges`.
 
+import { CharacterSequence, MAX_TOMBSTONE_COUNT } from "./sequence.js";
+
 /** Each edit carries the text twice. At this length, in UTF-16 units, it fits the gateway's default frame size. */
 const MAX_TEXT_LENGTH = 50_000;
 
@@ -88,8 +90,10 @@ export function buildSavedIdRanges(entry) {
 
 /** This page's uncommitted insertions and deletions in one text. */
 export class TextDraft {
-  /** The text as of the latest local edit, which determines the positions of the insertions. */
+  /** The text as of the latest local edit. */
   #characters = [];
+  /** Each unsaved insertion's `predecessorRuns` and `inserted` characters, in order, even if they were deleted again. */
+  #insertions = [];
   #insertedIds = new Set();
   #deletedIds = new Set();
 
@@ -102,6 +106,11 @@ export class TextDraft {
       const id = nextId++;
       return { id, originalId: originalIds[offset] ?? id, codePoint };
     });
+    if (inserted.length > 0) {
+      // The insertion follows the range that it replaces, so text that is appended to it follows that range after an undo.
+      const predecessorRuns = encodeIds(characters.slice(0, end).map(({ originalId }) => originalId));
+      this.#insertions.push({ predecessorRuns, inserted });
+    }
     for (const { id } of inserted) this.#insertedIds.add(id);
     for (const { id } of characters.slice(start, end)) {
       this.#insertedIds.delete(id);
@@ -127,33 +136,22 @@ export class TextDraft {
     for (const id of this.#insertedIds) {
       if (id < savedEndId) this.#insertedIds.delete(id);
     }
+    this.#insertions = this.#insertions.filter(({ inserted }) => !(inserted[0].id < savedEndId));
   }
 
   hasChanges(entry) {
-    return this.#insertedIds.size > 0 || decodeCharacters(entry).some(({ id }) => this.#deletedIds.has(id));
+    return this.#insertions.length > 0 || decodeCharacters(entry).some(({ id }) => this.#deletedIds.has(id));
   }
 
-  /** Returns the text fields of `entry` with the draft applied. An insertion follows its nearest remaining predecessor. */
+  /** Returns the text fields of `entry` with the draft applied. */
   mergeText(entry) {
-    const committed = decodeCharacters(entry);
-    const committedIds = new Map(committed.map(({ id, originalId }) => [originalId, id]));
-    const merged = [];
-    const insertionsByPredecessor = new Map([[undefined, merged]]);
-    let predecessorId;
-    for (const character of this.#characters) {
-      const committedId = committedIds.get(character.originalId);
-      if (committedId !== undefined && !this.#deletedIds.has(committedId)) {
-        predecessorId = committedId;
-      } else if (this.#insertedIds.has(character.id)) {
-        if (!insertionsByPredecessor.has(predecessorId)) insertionsByPredecessor.set(predecessorId, []);
-        insertionsByPredecessor.get(predecessorId).push(character);
-      }
+    const committedTombstones = countIds(entry.tombstones, 4) <= MAX_TOMBSTONE_COUNT ? entry.tombstones : [];
+    const sequence = new CharacterSequence(decodeCharacters(entry), committedTombstones, this.#deletedIds);
+    for (const { predecessorRuns, inserted } of this.#insertions) {
+      sequence.insertCharacters(predecessorRuns, inserted, this.#insertedIds);
     }
-    for (const character of committed) {
-      if (!this.#deletedIds.has(character.id)) merged.push(character);
-      insertionsByPredecessor.get(character.id)?.forEach((inserted) => merged.push(inserted));
-    }
-    const textIds = encodeIds(merged.map(({ id }) => id));
-    return { text: joinCharacters(merged), textIds, restoredIds: encodeRestoredIds(merged) };
+    const { characters, tombstones } = sequence.splitNodes();
+    const textIds = encodeIds(characters.map(({ id }) => id));
+    return { text: joinCharacters(characters), textIds, restoredIds: encodeRestoredIds(characters), tombstones };
   }
 }
