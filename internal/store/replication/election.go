@@ -11,11 +11,18 @@ import (
 func (g *group) observeRole() {
 	status := g.raft.BasicStatus()
 	g.election.observeLeader(g.env.now, g.term, status.Lead, g.env.loop.Rand())
+	if g.election.hasLeader() {
+		g.recordLeaderContact()
+	}
 	if status.RaftState != raft.StateLeader {
 		g.endLeadership()
 	} else if g.leader == nil {
 		g.beginLeadership()
 	}
+}
+
+func (g *group) recordLeaderContact() {
+	g.election.leaderContactAt, g.election.leaderContactTime = g.env.now, g.env.loop.Now()
 }
 
 func (g *group) tickElection() {
@@ -79,12 +86,27 @@ func (g *group) forgetFaultyLeader(request *protocol.RaftMessage) {
 	g.processReady()
 }
 
+// forgetOverdueLeader lets a follower whose ticks are late consider a pre-vote request, and reports whether it did so.
+//
+// Suppose that the leader's zone is cut off, and that one follower's loop needs 120 ms per iteration. That follower would ignore
+// the other's requests for a second, and then win with its own campaign. All takeovers would go to the starved store.
+func (g *group) forgetOverdueLeader(request *protocol.RaftMessage) bool {
+	if g.raft == nil || g.leader != nil || request.Term <= g.term || !g.election.isDelayedByLateTicks(g.env.now, g.env.loop.Now()) {
+		return false
+	}
+	g.stepLocal(raftpb.MsgForgetLeader, 0)
+	g.processReady()
+	g.election.delayCampaign(g.env.now, g.env.loop.Rand())
+	return true
+}
+
 // preemptCandidate campaigns instead of answering a pre-vote request, if this replica
 // is the better candidate. Followers notice a dead leader at the same moment, or their timers
 // expire on the same tick, and would otherwise split the vote. It applies only to the first attempt
 // for each term, because the better candidate may be unable to reach a quorum.
-func (g *group) preemptCandidate(request *protocol.RaftMessage) bool {
-	if !g.election.isFirstAttempt(g.env.now, request.Term) || request.Term != g.term+1 || !g.canCampaign() || !g.outranksCandidate(request) {
+func (g *group) preemptCandidate(request *protocol.RaftMessage, isStarved bool) bool {
+	isFirstAttempt := g.election.isFirstAttempt(g.env.now, request.Term)
+	if !isFirstAttempt || request.Term != g.term+1 || !g.canCampaign() || !g.outranksCandidate(request, isStarved) {
 		return false
 	}
 	g.startCampaign()
@@ -92,14 +114,14 @@ func (g *group) preemptCandidate(request *protocol.RaftMessage) bool {
 }
 
 // outranksCandidate orders candidates by their logs, then by their stores' condition, and then in a way that spreads shards over stores.
-func (g *group) outranksCandidate(request *protocol.RaftMessage) bool {
+func (g *group) outranksCandidate(request *protocol.RaftMessage, isStarved bool) bool {
 	if theirs, ours := getLogEnd(request), g.log.getEnd(); theirs != ours {
 		return theirs.IsBehind(ours)
 	}
 	if isOutOfService := g.env.isOutOfService(g.env.id); isOutOfService != g.env.isOutOfService(g.routes[request.From].id) {
 		return !isOutOfService
 	}
-	return (g.id < request.From) == (g.shard%2 == 0)
+	return !isStarved && (g.id < request.From) == (g.shard%2 == 0)
 }
 
 // getLogEnd returns the end of a candidate's log.

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -18,6 +19,8 @@ type electionTimer struct {
 	leaderID protocol.ReplicaID
 
 	leaderContactAt, leaderFoundAt, leaderLostAt, campaignAt tick
+	// leaderContactTime is leaderContactAt by the clock.
+	leaderContactTime env.Instant
 	// termCount counts the terms that began since the last leader. It lengthens the
 	// interval between campaigns, so that votes on slow disks have time to arrive.
 	termCount int
@@ -63,6 +66,14 @@ func (e *electionTimer) isExpired(now tick) bool {
 		return now-e.leaderContactAt >= peerTimeout
 	}
 	return now >= e.campaignAt
+}
+
+// isDelayedByLateTicks reports whether the leader has long been silent by the clock, while fewer ticks have passed than
+// that time contains. minSilentTickCount shows that the loop has read its links meanwhile, which a paused one has not.
+func (e *electionTimer) isDelayedByLateTicks(now tick, clock env.Instant) bool {
+	const minSilentTickCount, minSilence = 2, peerTimeout - resendInterval
+	tickCount, silence := now-e.leaderContactAt, clock.Sub(e.leaderContactTime)
+	return e.hasLeader() && tickCount >= minSilentTickCount && silence > max(minSilence, tickCount+1).toDuration()
 }
 
 // isFirstAttempt reports whether no campaign of the replica for term can have failed yet,

@@ -83,7 +83,7 @@ func (n *Node) onHeartbeat(p *peer, l *link.Link, heartbeat *protocol.PeerHeartb
 		if f := g.getFollower(leadership.Follower); f != nil {
 			f.confirmedAt, f.commit = n.now, leadership.Commit
 		} else if leadership.Follower == g.id {
-			g.election.leaderContactAt = n.now
+			g.recordLeaderContact()
 			g.commitLag.observeProgress(n.now, g.commit, leadership.Commit)
 		}
 	}

@@ -153,7 +153,9 @@ func (g *group) admitMessage(kind raftpb.MessageType, message *protocol.RaftMess
 		// reached the previous one. Recovery's fence relies on that.
 		g.raiseTerm(message.Term - 1)
 		g.forgetFaultyLeader(message)
-		return g.raft != nil && g.env.disk.isLogAvailable() && !g.preemptCandidate(message) && g.recovery.mayVoteForLog(getLogEnd(message))
+		isStarved := g.forgetOverdueLeader(message)
+		return g.raft != nil && g.env.disk.isLogAvailable() && !g.preemptCandidate(message, isStarved) &&
+			g.recovery.mayVoteForLog(getLogEnd(message))
 	case raftpb.MsgVote:
 		// Pre-votes are not limited by votedTerm, so that a candidate can get past it.
 		return g.env.disk.isLogAvailable() && message.Term > g.recovery.votedTerm && g.recovery.mayVoteForLog(getLogEnd(message))
@@ -167,7 +169,7 @@ func (g *group) admitMessage(kind raftpb.MessageType, message *protocol.RaftMess
 func (g *group) observeSender(kind raftpb.MessageType, message *protocol.RaftMessage) {
 	switch kind {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		g.election.leaderContactAt = g.env.now
+		g.recordLeaderContact()
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if f := g.getFollower(message.From); f != nil {
 			f.confirmedAt, f.isLost = g.env.now, false
