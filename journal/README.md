@@ -87,6 +87,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [Rejoining at the cluster's capacity](join-capacity.md)
 - [Takeovers and evictions on the full fleet](fleet-takeovers.md)
 - [Packets of a takeover, and hosts and stores in the third full-fleet run](takeover-packets.md)
+- [A starved store won the elections of the fourth full-fleet run](starved-store-elections.md)
 - [Rooms that crash or hang hosts](crash-loops.md)
 - [Log pipes, signals and descriptor limits](process-environment.md)
 
