@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -20,9 +21,10 @@ const (
 	// Version is the only value of Sec-WebSocket-Version that RFC 6455 defines.
 	Version = "13"
 
-	acceptSuffix        = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11"
-	keySize             = 16
-	maxResponseHeadSize = 16 << 10
+	acceptSuffix         = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11"
+	keySize              = 16
+	maxResponseHeadSize  = 16 << 10
+	maxRefusalReasonSize = 200
 )
 
 // ErrUnsupportedVersion is the error of [CheckUpgrade] that a server answers with status 426.
@@ -66,10 +68,16 @@ func AppendUpgradeResponse(buffer []byte, requestHeader http.Header, subprotocol
 type RefusalError struct {
 	StatusCode int
 	Header     http.Header
+	// Reason is the start of the body, as far as it has arrived with the header. A gateway sends both in one write.
+	Reason string
 }
 
 func (e *RefusalError) Error() string {
-	return fmt.Sprintf("websocket: the server refused the upgrade with status %d", e.StatusCode)
+	message := fmt.Sprintf("websocket: the server refused the upgrade with status %d", e.StatusCode)
+	if e.Reason == "" {
+		return message
+	}
+	return fmt.Sprintf("%s: %q", message, e.Reason)
 }
 
 // ClientHandshake is the client's side of the opening handshake.
@@ -110,7 +118,8 @@ func (h *ClientHandshake) Feed(data []byte) (rest []byte, isComplete bool, err e
 	defer response.Body.Close()
 	switch selected := response.Header.Get("Sec-Websocket-Protocol"); {
 	case response.StatusCode != http.StatusSwitchingProtocols:
-		return nil, false, &RefusalError{response.StatusCode, response.Header}
+		reason, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusalReasonSize)) // It fails for a partial body.
+		return nil, false, &RefusalError{response.StatusCode, response.Header, strings.TrimSpace(string(reason))}
 	case !IsUpgrade(response.Header) || response.Header.Get("Sec-Websocket-Accept") != computeAccept(h.key):
 		return nil, false, errors.New("websocket: the response has an invalid Upgrade or Sec-WebSocket-Accept header")
 	case selected != h.subprotocol:
