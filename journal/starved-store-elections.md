@@ -5,8 +5,8 @@ Times are seconds of the run. The cut began at about 416.7, and its hosts were e
 
 ## The cut closed 2,250 sockets of the other zones, against 835
 
-**Question.** Did the shared packets, the announced leaderships, the queued closes or the mirrored links cause that? **Answer.** No. Both runs had the same defect, which is older.
-They may have added to its closes: see the [simulation](#change).
+**Question.** Did the shared packets, the announced leaderships, the queued closes or the mirrored links cause that? **Answer.** The cause is older, and both runs had it.
+But in the [simulator](#change), two of those changes make it close more sockets, so they may explain part of the difference. The queued closes and the mirrors were not tested apart.
 
 [M] The takeover as a whole was faster. Only its tail was longer.
 
@@ -57,7 +57,8 @@ One store is starved from the moment of the cut.
 | Timely; 450 | 263, 251, 296, 171 | 192, 198, 19, 170 | 192, 198, 19, 170 |
 
 The build of the fourth run closes fewer sockets than that of the third where writes are limited, **and about twice as many where only iterations are slow.**
-That is four seeds each, and it was not traced to a commit. [I] A late election leaves little time, so the answers' wait of 50 ms or the rarer queries could matter there.
+[M] The sums of the first two rows are 188 and 664. On f34c4fb2 they are 12 and 246 without the 50 ms that a takeover's answers may wait, and 21 and 180 without the 160 ms between queries of a replica.
+[I] Both cost margin, which a late election does not leave. They stay: with timely elections those sums are 0 and 37, and both [help hosts that lack packets](takeover-packets.md#changes).
 
 **The bug remains in the second and the last row,** and the last is an expected failure. There the elections end in time, but the store cannot answer the takeovers of the shards that it already leads,
 and it is degraded only after 2 s. The change also does nothing for shard 82, and a starved store still wins with the longer log.
