@@ -96,9 +96,27 @@ test("an entry keeps the latest 256 runs of tombstones, and older deletions can 
   assert.equal(room.entry.text, `a${"b".repeat(300)}`);
 });
 
+// A page of release 0.5.0 merges `text` and `textIds`, and leaves `tombstones` as they were.
+for (const [text, textIds, expected] of [
+  ["Oh, hello !", [[100, 4], [0, 6], [11, 1]], "Oh, hello world!"],
+  ["lo !??", [[3, 3], [11, 1], [100, 2]], "lo world!??"],
+  ["ello !?", [[1, 5], [11, 1], [100, 1]], "ello world!?"],
+]) {
+  test(`an undo ignores the tombstones after a client without them stores "${text}"`, async () => {
+    const room = { entry: { text: "hello world!" } };
+    const page = await createPage(room);
+    page.replaceRange(6, 11).saveDraft();
+    room.entry = { ...room.entry, text, textIds };
+    page.receiveEntry().revertStep().saveDraft();
+    assert.equal(room.entry.text, expected);
+  });
+}
+
 test("invalid tombstones change no text", async () => {
   for (const tombstones of ["x", [null], [[9, 2 ** 40, 0, 1]], [[0, 2, 1, 1]], [[9, 1, -1, 1], [9, 1, 99, 1]]]) {
-    const room = { entry: { text: "ac", tombstones } };
+    const room = { entry: { text: "ac." } };
+    (await createPage(room)).replaceRange(2, 3).saveDraft();
+    room.entry = { ...room.entry, tombstones };
     (await createPage(room)).replaceRange(1, 1, "b").saveDraft();
     assert.equal(room.entry.text, "abc");
   }

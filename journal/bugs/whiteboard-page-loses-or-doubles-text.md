@@ -13,6 +13,7 @@
 | A message of spaces was sent, and a long checklist item was one cut line. | Only an empty input was refused, and an item was an `input`. | Blank text is dropped, and an item is a `textarea` that grows to 10 lines. |
 | A word that two pages had deleted concurrently returned twice if both undid that. | Each restored it with new IDs, and only its own history knew which characters those replaced. | The entry's `restoredIds` stores that, and a merge keeps one character per original ID. |
 | Adjacent words that two pages deleted and restored in turn changed order. | Both had the same predecessors, and the later restoration went first. | Ordering by original ID was right only if one page had typed the text in sequence. The entry now stores `tombstones` (`sequence.js`), and a restored character takes its own. |
+| After a page of 0.5.0 had typed before a deletion, its undo gave `Oh, heworldllo`. | That page left the tombstones' indexes as they were. | `tombstoneChecksum` identifies the IDs to which they refer, and a page ignores stale ones. |
 
 Telling a page that its deletion had no effect was rejected: the user who deleted second could then not undo at all.
 

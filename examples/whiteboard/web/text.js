@@ -79,6 +79,20 @@ export function encodeIds(ids) {
   return textIds;
 }
 
+const CHECKSUM_MODULUS = 2 ** 31 - 1;
+
+const computeIdChecksum = (characters) =>
+  characters.reduce((checksum, { id }) => (checksum * 48_271 + (id % CHECKSUM_MODULUS) + 1) % CHECKSUM_MODULUS, 0);
+
+/**
+ * Returns the `tombstones` of an entry whose text has `characters`, or none if they are invalid or stale. Their indexes
+ * refer to the IDs with `tombstoneChecksum`, and a client that knows neither field changes the text without them.
+ */
+function listTombstones({ tombstones, tombstoneChecksum }, characters) {
+  const isValid = countIds(tombstones, 4) <= MAX_TOMBSTONE_COUNT && tombstoneChecksum === computeIdChecksum(characters);
+  return isValid ? tombstones : [];
+}
+
 const listSavedIdRanges = ({ savedIdRanges }) => (Array.isArray(savedIdRanges) ? savedIdRanges : []);
 const isOwnRange = (range) => range?.[0] === FIRST_ID;
 
@@ -145,13 +159,18 @@ export class TextDraft {
 
   /** Returns the text fields of `entry` with the draft applied. */
   mergeText(entry) {
-    const committedTombstones = countIds(entry.tombstones, 4) <= MAX_TOMBSTONE_COUNT ? entry.tombstones : [];
-    const sequence = new CharacterSequence(decodeCharacters(entry), committedTombstones, this.#deletedIds);
+    const committed = decodeCharacters(entry);
+    const sequence = new CharacterSequence(committed, listTombstones(entry, committed), this.#deletedIds);
     for (const { predecessorRuns, inserted } of this.#insertions) {
       sequence.insertCharacters(predecessorRuns, inserted, this.#insertedIds);
     }
     const { characters, tombstones } = sequence.splitNodes();
-    const textIds = encodeIds(characters.map(({ id }) => id));
-    return { text: joinCharacters(characters), textIds, restoredIds: encodeRestoredIds(characters), tombstones };
+    return {
+      text: joinCharacters(characters),
+      textIds: encodeIds(characters.map(({ id }) => id)),
+      restoredIds: encodeRestoredIds(characters),
+      tombstones,
+      tombstoneChecksum: computeIdChecksum(characters),
+    };
   }
 }
