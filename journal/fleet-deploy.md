@@ -139,3 +139,8 @@ A run can therefore pass only on machines that leave every generator its CPU tim
 for up to 400 ms. Steal time alone [started that wait](gateway-packets.md#steal-time-alone-must-not-delay-edits), which is the inferred cause.
 
 The analyses are in [takeover packets](takeover-packets.md) and [the third run's gateways](fleet-third-run-gateways.md).
+
+## The fifth run
+
+**Question.** The fourth run's [deploy](fleet-fourth-run-deploy.md), [elections](starved-store-elections.md) and [late closes](fleet-late-closes.md) each led to a fix with an inferred cause, and steal time alone no longer delays edits.
+Does the deploy now close nothing, and does the median generator's p99 return to the floor? Only this many machines have the unplanned steal time that caused each of them.
