@@ -66,7 +66,7 @@ None was in the final read, which closed 78 sockets nevertheless.
 
 ## Intermittently slow machines
 
-[Two runs with 45 s between faults](../docs/performance.md#degraded-machines) used f6b3ac2 and a build shortly before eb018f2.
+[Two runs with 45 s between faults](earlier-figures.md#degraded-machines) used f6b3ac2 and a build shortly before eb018f2.
 In the first, a delayed or lossy host was empty after 4.0 to 5.4 s, and a starved one after 7.6 s. The final read of all rooms closed 41 sockets in the first run, and none in the second.
 All machines of the second run had shown at most 1% of CPU steal for 12 s, which predicted nothing.
 

@@ -89,7 +89,7 @@ The cost per packet is not constant. With `small-rooms` on 25 machines it fell f
 
 ## The reference fleet
 
-[Performance](../docs/performance.md#cost-of-an-edit) has the workload. Each run had a new cluster on the same 27 machines, 72 shards, the same
+[Performance](earlier-figures.md#cost-of-an-edit) has the workload. Each run had a new cluster on the same 27 machines, 72 shards, the same
 generator and seed, and 10 s of warmup. `fleet snapshot` reads each link's TCP segment counts at the end that dialed it.
 The first three columns are medians of three runs, and the others one run. All but the first are 7ee4606.
 
