@@ -64,10 +64,7 @@ func (c *httpConn) admitRequest(authorizationError error) {
 }
 
 func (w *worker) getTypeSettings(room protocol.RoomID) protocol.TypeSettings {
-	if w.view == nil {
-		return protocol.TypeSettings{}
-	}
-	return w.view.GetTypeSettings(room.Type())
+	return w.typeSettings[room.Type()]
 }
 
 func (w *worker) getMaxMessageSize(room protocol.RoomID) int {

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"maps"
+
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -22,6 +24,15 @@ func (w *worker) retainRoomTypes() {
 			w.typeExpiryTimes[roomType.Name] = expiryTime
 		}
 	}
+}
+
+// updateTypeSettings follows a new view. A type without a host keeps its settings for new tokens,
+// because a socket that joins before the next host does has them for its whole life.
+func (w *worker) updateTypeSettings() {
+	for name, previous := range w.typeSettings {
+		w.typeSettings[name] = protocol.TypeSettings{HandlesTokens: previous.HandlesTokens, SpeaksHocuspocus: previous.SpeaksHocuspocus}
+	}
+	maps.Insert(w.typeSettings, w.view.IterateTypeSettings())
 }
 
 // findMessageRefusal returns the reason why the messages of a socket of roomType cannot be searched for

@@ -128,3 +128,20 @@ func TestSocketThatCannotBeAskedClosesOnlyWithCloseExpiredSockets(t *testing.T) 
 		assert.False(t, anonymous.isClosed())
 	}
 }
+
+func TestSocketThatJoinsWhileItsTypeHasNoHostSendsItsRequestWithANewToken(t *testing.T) {
+	c := startDocumentCluster(t, Config{})
+	c.controller.RemoveMember(c.documentHost.ID)
+	c.RunFor(settleTime)
+	client := c.dialSocket("document/a?color=red&roomd_attempt=1&roomd_features=transfer,refresh&token="+signClaims(t, nil), subprotocol.Name)
+	c.RunFor(settleTime)
+	successor := c.startUnlistedHost()
+	successor.RoomTypes = c.documentHost.RoomTypes
+	c.controller.AddMember(successor.Member)
+	c.RunFor(time.Second)
+	client.sendText("r" + signClaims(t, jwt.MapClaims{"role": "viewer"}))
+	c.RunFor(time.Second)
+	events := successor.getLastAttachment().events
+	require.Equal(t, []string{"open", ""}, successor.getLastAttachment().describeEvents())
+	assert.Equal(t, "color=red", events[1].Request.Query)
+}

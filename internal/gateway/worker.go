@@ -106,6 +106,7 @@ type worker struct {
 
 	// typeExpiryTimes has the time until which each room type of an earlier view stays known.
 	typeExpiryTimes map[string]env.Instant
+	typeSettings    map[string]protocol.TypeSettings
 }
 
 func newWorker(g *Gateway, loop env.Loop, workerCount int) *worker {
@@ -118,6 +119,7 @@ func newWorker(g *Gateway, loop env.Loop, workerCount int) *worker {
 		streamsByID:   map[protocol.StreamID]*stream{},
 		socketsByID:   map[protocol.SocketID]*socket{},
 		sockets:       socketRing{kind: workerRing},
+		typeSettings:  map[string]protocol.TypeSettings{},
 		hosts:         map[protocol.Incarnation]*hostLink{},
 		blobLinks:     map[protocol.Incarnation]*blobLink{},
 		responses:     pendingResponses{bytesByRoom: map[protocol.RoomID]int{}},
@@ -163,6 +165,7 @@ func (w *worker) setView(view *membership.View) {
 	w.retainRoomTypes()
 	previous := w.view
 	w.view = view
+	w.updateTypeSettings()
 	machineLoopCount := countMachineGateways(view, self) * len(w.gateway.workers)
 	w.permits.shareMachine(machineLoopCount, getPermitScale(view, self))
 	w.closeSlack.MachineLoopCount = machineLoopCount

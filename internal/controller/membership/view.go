@@ -2,6 +2,8 @@ package membership
 
 import (
 	"cmp"
+	"iter"
+	"maps"
 	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -57,9 +59,9 @@ func indexTypeSettings(hosts []*protocol.Member) map[string]protocol.TypeSetting
 	return byName
 }
 
-// GetTypeSettings returns the settings of roomType on the regular host that joined last, or the zero value.
-func (v *View) GetTypeSettings(roomType string) protocol.TypeSettings {
-	return v.typeSettings[roomType]
+// IterateTypeSettings yields each room type with its settings on the regular host that joined last.
+func (v *View) IterateTypeSettings() iter.Seq2[string, protocol.TypeSettings] {
+	return maps.All(v.typeSettings)
 }
 
 // FindByID returns the member with id, or nil.

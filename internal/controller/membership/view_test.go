@@ -2,6 +2,7 @@ package membership
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -104,7 +105,7 @@ func TestCanaryHostsGetOnlyTheCohortOfTheirRunningRollout(t *testing.T) {
 	running := NewView(&protocol.View{Members: hosts, Rollout: &protocol.Rollout{Build: "new", Cohort: cohort}})
 	aborted := NewView(&protocol.View{Members: hosts, Rollout: &protocol.Rollout{Build: "new", Cohort: cohort, State: protocol.RolloutAborted}})
 	unstarted := NewView(&protocol.View{Members: hosts})
-	require.Zero(t, running.GetTypeSettings("board").MaxMessageSize)
+	require.Zero(t, maps.Collect(running.IterateTypeSettings())["board"].MaxMessageSize)
 	for index := range 1000 {
 		room := formatRoomID(index)
 		require.False(t, unstarted.PlaceRoom(room, 0).IsCanary)
