@@ -144,3 +144,26 @@ The analyses are in [takeover packets](takeover-packets.md) and [the third run's
 
 **Question.** The fourth run's [deploy](fleet-fourth-run-deploy.md), [elections](starved-store-elections.md) and [late closes](fleet-late-closes.md) each led to a fix with an inferred cause, and steal time alone no longer delays edits.
 Does the deploy now close nothing, and does the median generator's p99 return to the floor? Only this many machines have the unplanned steal time that caused each of them.
+
+**Answer.** No. The run of 82390cb7 failed, and cost 210 core-hours. The hypervisor withheld twice as much from the median machine as in the fourth run, so the two do not separate the fixes from the machines.
+
+| | f34c4fb2 | 82390cb7 |
+|---|---|---|
+| Cores withheld from the median and the 90th percentile gateway machine | 0.18, 0.66 | 0.51, 1.41 |
+| Deploy of 306 hosts | 218 s, 2,469 moves/s | 218 s, 2,171 moves/s |
+| Hosts evicted in it | 12 | 60 |
+| Sockets that clients saw close in it; of those, in the busy rooms | 100; 42 | **774;** 0 |
+| Transfers in the whole run | 52,461 | 344,921 |
+| Edits: p50, p99 (the floor's), in ms | 42, 451 (30, 151) | 63, 516 (43, 219) |
+| The median generator machine's p99 | 360 | 442 |
+| p99 near a move; of the busy rooms | 28,312; 336 | 1,065; 598 |
+| Sockets outside the cut zone that closed in the cut; afterwards | 2,250; 202 | **19;** 625 |
+| 99.9% served after the heal was due | 23 s | **Over 30 s.** One starved generator machine never verified the heal. |
+| Closes that gateways counted in the final read | 358 | **44,208** |
+| P1, P3 and P4 | Held | Held, but 135 rooms were not read |
+| P2 | Held | **A cursor was repeated in one room** |
+| P5 | Violated in 426 rooms | **Violated in 166,** 145 of them on one generator machine |
+| Cores of gateways, hosts and stores | 45, 38, 18 | 51, 41, 20 |
+
+The busy rooms closed no socket in the deploy, and the cut closed a hundredth as many, which fits those two fixes. The median generator's p99 did not return to the floor.
+The repeated cursor came 56 s after its first delivery, during the recovery. The record does not say which of the two sockets had moved, and the cause was not found.
