@@ -150,7 +150,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [Fleet figures of 0.2.0](fleet-0.2.0.md)
 - [Baseline: v0.1.0](baseline.md)
 - [Earlier figures and single runs](earlier-figures.md)
-- [Measuring the release](release-figures.md): the commits behind the current figures, and the runs that sharing a machine disturbed.
+- [Measuring the release](release-figures.md)
 
 ## Testing
 

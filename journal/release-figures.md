@@ -7,6 +7,7 @@
 | 210b023a | Busy rooms, `hot-room-move`, handlers, roomd's memory, messages, backups, gateway restarts |
 | cf0b5306 | `failures`, `host-crash`, `audience`, `overload-3x`, Yjs beside y-websocket |
 | d526486b | `studio`'s CPU time, the peers' memory, Yjs beside 0.5.0, and the shared runs below |
+| 2ebf487e | `deploy` and `small-rooms`, with the machine to themselves |
 | 9bab4ef0 | `mesh`, from [prompt input](prompt-input.md#result) |
 | f34c4fb2 | The [fleet](fleet-deploy.md#the-fourth-run) |
 
@@ -30,3 +31,6 @@ and all clusters waited for one disk. Whether the load caused the steal time is 
 
 One run of `gateway-upgrade` on 210b023a failed in its setup: one generator had joined 6,106 of 11,898 sockets, and then got only status 503 for 40 s.
 Its logs were lost, and three more setups on three CPUs did not repeat it.
+
+On 2ebf487e, the first round of the `small-rooms` search exceeded a timeout of 180 s and left no output. That timeout also ended centrifuge's search in the second round, and the third did not run.
+`drain`, `move-rate`, `flood`, `mesh-steal` and the search with `-steal` are not on the page, for lack of time to run them.
