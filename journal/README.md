@@ -62,6 +62,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [The gateways in the third fleet run](fleet-third-run-gateways.md)
 - [The deploy's closes in the fourth fleet run](fleet-fourth-run-deploy.md)
 - [Late closes and lost output in the fourth fleet run](fleet-late-closes.md)
+- [Closes, evictions and recovery in the fifth fleet run](fleet-fifth-run.md)
 - [How long a cursor waits for a packet](presence-delay.md)
 - [Presence in a crowd](presence-budget.md)
 - [Waking every room at once](mass-wakes.md)
