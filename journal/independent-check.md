@@ -671,3 +671,29 @@ The same model wrote the [fix](failed-migrations.md#which-of-those-migrations-ca
 
 By reading, the repetition ends: each such turn commits at least one migration, and each other attempt blocks another object or halves a list. The failure of an attempt at those
 other migrations is never returned unless storage is full or a load failed, so it blocks no further closes and consumes no event.
+
+## Final check of 0.6.0
+
+Models that had not written the features made these checks, with their own programs; the verdicts are model-labelled.
+
+**Promises.** One listed 31 promises, including those of transfers, replays, new tokens, messages, copies, reverted schemas and tasks. It recorded Go, TypeScript and plain clients through deploys, rollouts, kills, pauses,
+partitions, and empty or old disks. A run has about 120,000 writes on 100 sockets, and 150 faults and restarts. Its checker noticed a planted violation of each promise, and four safeguards that were removed from roomd.
+It did not cover power losses, full or corrupt disks, clock steps, TLS, Yjs or browsers.
+
+| Finding | Outcome |
+|---|---|
+| With compression, Node's built-in WebSocket lost the last messages and the close code | Gateways decline compression for its user agents |
+| A token that was refreshed during a transfer was lost, in both clients | They repeat it |
+| A socket outlived its token by the wait of its join | Fixed |
+| A transfer's epoch event preceded output that an earlier owner had committed | The manual was first narrowed. Then the welcome got the epoch of its rebind, and the check became strict again. |
+| **At 82390cb7, `OnToken` got a request without its path and query,** so no ancestor would have authorized a child's new claims | The socket had joined in the 0.25 s in which the view had no host, and so no settings. Fixed in d569b2a8. |
+
+Two runs had passed before the one that found the last. It showed only as one `OnClose` too many, because the test's room kept a flag from the query in its attachment. At d569b2a8, all 31 held with a new seed.
+
+**Earlier testers' scripts.** At 82390cb7, 131 of 132 passed, five of them as copies that follow documented changes. The other shows an [open, intermittent bug](bugs/aborted-rollout-keeps-rooms-on-a-hanging-canary.md), and had passed on two earlier commits.
+
+**Upgrades.** A loaded cluster of 0.5.0 was upgraded with three host crashes, and stayed under load until format 6. Its 110,220 edits were stored once and in order, and only the gateways' restarts closed sockets.
+A rollback held too, and the data directories, backups and cursors of all four releases opened whole. These were repeated at 82390cb7, with a shorter delay of the format.
+
+**Changed tests.** Reviewers found three changes that were less strict. The checker's excuse for a starved generator could hide one slow gateway, and is now capped at the third slowest route.
+Two simulations had been pooled or given more capacity after a failure. Their failing cases are now expected failures.
