@@ -21,6 +21,7 @@ The fourth run had other machines, with about a third of the steal time on the m
 Each closed about as many sockets as its replaced links had rooms. The first closes came 0.9 s before the eviction, at which that host had 4.5% loss, a link delay of 234 ms, and 110 waiting gateways.
 [I] The last confirmations were at about 148.7. The host's heartbeats continued, and the new links did not confirm their rooms in time.
 **Why the controller waited until 151.6 is unknown.** It logs neither when the evidence first appeared nor which [rule](../docs/failure-detection.md#when-the-cause-is-load) postponed the eviction.
+One candidate is the `removalBudget`: seven machines had been evicted in the preceding 95 s, the last 10 s earlier, and degradations are charged to it too.
 
 **The other two were takeovers on a starved gateway machine.** [M] Machine 171 had the highest round-trip p99 of all gateway machines. Both of its gateways had been degraded, mirrored and at `transfer_sessions` since 240.
 No other gateway closed a socket with the deadline `owner` at those evictions. [I] The takeover's packets came on top of its queue.
@@ -59,7 +60,7 @@ Rooms begin to return to a healed zone only after 30 s, and it held 31,238 of 45
 Hosts ran 1.3 million turns in those 10 s, three times the steady rate, at 353 µs each. The fourth run had 2.3 million at 191 µs, with a similar imbalance.
 
 [I] All generators read at once, and that burst overloaded five full machines for over 2 s. A [surge](../docs/failure-detection.md#when-the-cause-is-load) raises the heartbeat timeout to 0.9 s, which fits the 950 ms.
-The first evictions thus came as the deadline expired, and the takeovers fell into the same burst. The surge rules probably kept machine 48 too. **Why these five, and not the other full machines, is unknown.**
+The first evictions thus came as the deadline expired, and the takeovers fell into the same burst. Machine 48 was probably kept by the budget or the surge rules: its eviction came 5.4 s after the last, and paced evictions are 5 s apart. **Why these five, and not the other full machines, is unknown.**
 The burst belongs to the benchmark, but the failure belongs to roomd: an overload should delay reads, and not close idle sockets.
 
 ## The recovery
@@ -81,7 +82,8 @@ Degraded gateways refused clients and healthy ones filled up, which added retrie
 
 **The late closes followed a lossy machine that stayed in service.** [M] From 454 to 467, 634 sockets closed with the deadline `owner`, and most of the replaced links with over 30 rooms led to host machine 61.
 At 455.4 its hosts lost 6 to 8% of their packets, and were told that they stay "in service for lack of others", although about half of all hosts were nearly empty. It was evicted at 496.6.
-[I] The limit on degraded hosts was used up: 33 to 50 were degraded then.
+[I] The controller's `removalBudget` refused it. That token bucket regains one machine per 20 s, allows a degradation only while half full, and had just been charged for 44 evictions.
+**Wrong guess: the limit on degraded hosts.** That is a third of all hosts, and only 33 to 50 were degraded.
 
 ## How many gateways let broadcasts wait
 
@@ -104,5 +106,5 @@ Even the lower bound is 2.5% of the gateways, which can set a p99, and 442 ms is
 1. **Record the missing facts.** Log the time of an eviction's first evidence and the rule that postponed it. Export the gateways' write intervals, and count the broadcasts that waited.
 2. **Evict before the handoff deadline.** Simulate machine 48: heartbeats that arrive, 5% loss, and 250 ms of delay for 3 s. Require no close, also during a surge. It caused 502 of the deploy's closes.
 3. **Keep confirmations ahead of bulk replies.** First reproduce the final read on one machine with six hosts of 3,000 rooms, and profile it, with 94cfd026 and 8d3a0c8f and without them. Do not pace the benchmark's read instead.
-4. **Spend the limit on degraded hosts on the worst machines,** and return rooms to a healed zone's empty hosts sooner.
+4. **Let the removal budget refill faster in a large fleet, and spend it on the worst machines first,** and return rooms to a healed zone's empty hosts sooner.
 5. **Simulate a takeover on a gateway with a sudden queue,** with d526486b and without it. Then try a wait of broadcasts that grows with the measured delay, instead of 400 ms at 50 ms.
