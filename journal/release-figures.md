@@ -8,6 +8,7 @@
 | cf0b5306 | `failures`, `host-crash`, `audience`, `overload-3x`, Yjs beside y-websocket |
 | d526486b | `studio`'s CPU time, the peers' memory, Yjs beside 0.5.0, and the shared runs below |
 | 2ebf487e | `deploy` and `small-rooms`, with the machine to themselves |
+| fd814904 | `move-rate`, `flood` |
 | 9bab4ef0 | `mesh`, from [prompt input](prompt-input.md#result) |
 | f34c4fb2 | The [fleet](fleet-deploy.md#the-fourth-run) |
 
@@ -33,4 +34,4 @@ One run of `gateway-upgrade` on 210b023a failed in its setup: one generator had 
 Its logs were lost, and three more setups on three CPUs did not repeat it.
 
 On 2ebf487e, the first round of the `small-rooms` search exceeded a timeout of 180 s and left no output. That timeout also ended centrifuge's search in the second round, and the third did not run.
-`drain`, `move-rate`, `flood`, `mesh-steal` and the search with `-steal` are not on the page, for lack of time to run them.
+Two runs of `drain` exceeded a timeout of 70 s, which included their setup. `mesh-steal` and the search with `-steal` did not run.
