@@ -10,7 +10,7 @@
 | 2ebf487e | `deploy` and `small-rooms`, with the machine to themselves |
 | fd814904 | `move-rate`, `flood` |
 | 9bab4ef0 | `mesh`, from [prompt input](prompt-input.md#result) |
-| f34c4fb2 | The [fleet](fleet-deploy.md#the-fourth-run) |
+| See [its entry](fleet-deploy.md) | The fleet |
 
 The other sections are from the commits that added their features.
 
