@@ -123,7 +123,7 @@ func (handler) OnFrame(room roomd.Object, socket roomd.Socket, frame roomd.Frame
 	case "timer":
 		time.AfterFunc(100*time.Millisecond, func() { panic("in a timer") })
 	case "overflow":
-		recurseForever(1)
+		return socket.Send(roomd.Text(strconv.Itoa(recurseForever(1))))
 	case "fatal":
 		new(sync.Mutex).Unlock()
 	case "memory":
