@@ -688,7 +688,8 @@ It did not cover power losses, full or corrupt disks, clock steps, TLS, Yjs or b
 | A transfer's epoch event preceded output that an earlier owner had committed | The manual was first narrowed. Then the welcome got the epoch of its rebind, and the check became strict again. |
 | **At 82390cb7, `OnToken` got a request without its path and query,** so no ancestor would have authorized a child's new claims | The socket had joined in the 0.25 s in which the view had no host, and so no settings. Fixed in d569b2a8. |
 
-Two runs had passed before the one that found the last. It showed only as one `OnClose` too many, because the test's room kept a flag from the query in its attachment. At d569b2a8, all 31 held with a new seed.
+Two runs had passed before the one that found the last. It showed only as one `OnClose` too many, because the test's room kept a flag from the query in its attachment. At d569b2a8, all 31 held, with that seed and with a new one.
+Another model confirmed the fix on real processes. It found that a provider's reconnect restores the access of a token in its URL, which the manual now says.
 
 **Earlier testers' scripts.** At 82390cb7, 131 of 132 passed, five of them as copies that follow documented changes. The other shows an [open, intermittent bug](bugs/aborted-rollout-keeps-rooms-on-a-hanging-canary.md), and had passed on two earlier commits.
 

@@ -8,7 +8,8 @@
 | cf0b5306 | `failures`, `host-crash`, `audience`, `overload-3x`, Yjs beside y-websocket |
 | d526486b | `studio`'s CPU time, the peers' memory, Yjs beside 0.5.0, and the shared runs below |
 | 2ebf487e | `deploy` and `small-rooms`, with the machine to themselves |
-| fd814904 | `move-rate`, `flood` |
+| fd814904 | `move-rate`. One run of `flood` closed 2,605 sockets. |
+| 8d291891 | `drain`; `flood`, alternately with 0.5.0 |
 | 9bab4ef0 | `mesh`, from [prompt input](prompt-input.md#result) |
 | See [its entry](fleet-deploy.md) | The fleet |
 
