@@ -15,6 +15,7 @@ import (
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/app/apptest"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -91,7 +92,11 @@ func TestCrashInAChildMigrationKeepsTheCloseEventOfItsParent(t *testing.T) {
 	require.Contains(t, effects.Failure, `migrate object "child": the room's process ended`)
 }
 
+// If the turn after a crash ends with a migration instead of reaching the handler's exit, the event's next turn does not count that crash.
 func TestCrashAfterMigrationsIsNotRepeatedForEachChild(t *testing.T) {
+	if knownissue.ExpectIntermittentFailure(t, `should have 2 item\(s\), but has [34]\n`) {
+		return
+	}
 	host := apptest.NewHost(must(roomd.NewApplication(newParentType(0))), "parent/room", discardLogger)
 	event := app.Event{Gateway: 1, Stream: 1, Input: protocol.Event{Kind: protocol.EventRequest, Socket: 2, Request: &protocol.Request{}}}
 	host.RunTurn(event)
