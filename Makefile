@@ -3,7 +3,7 @@ GOLANGCI_LINT ?= bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 VERSION ?= $(shell git describe --tags --always --dirty)
 PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
 RELEASE_PACKAGES := ./cmd/roomd ./deploy/fleet
-PREVIOUS_BINARY := bin/releases/5ba02f37/roomd
+PREVIOUS_BINARY := bin/releases/77e60e40/roomd
 CLIENT_BUNDLE := internal/cli/devpage/client.js
 CLUSTER_PACKAGES := ./client ./examples/chat ./internal/lab/benchcli ./internal/lab/e2e
 # The tests of these packages drive a role in virtual time.
@@ -80,7 +80,7 @@ test-scale:
 test-model:
 	go test -timeout 30m ./internal/store/replication -run TestSearchFindsTheFaultOfEachUnsafeVariant -model-restarts 3
 
-# Rolling upgrades start from release 0.5.0. It is built from the Git history, so a shallow clone cannot run this.
+# Rolling upgrades start from release 0.6.0. It is built from the Git history, so a shallow clone cannot run this.
 test-upgrade: $(PREVIOUS_BINARY)
 	go test ./internal/lab/e2e -run TestUpgrade -previous-binary $(CURDIR)/$(PREVIOUS_BINARY)
 

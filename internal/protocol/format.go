@@ -23,12 +23,14 @@ const (
 	FormatEpochPrefixes Format = 5
 	// Format6 is the format of release 0.6.0. docs/storage.md lists what it adds.
 	Format6 Format = 6
+	// Format7 is the format of release 0.7.0. docs/storage.md lists what it adds.
+	Format7 Format = 7
 
 	// MinPeerFormat is the LatestFormat of release 0.5.0, the oldest whose nodes can link to this build.
 	// Stored data can have any earlier format.
 	MinPeerFormat = FormatEpochPrefixes
 	// LatestFormat is the newest format that this build reads.
-	LatestFormat = Format6
+	LatestFormat = Format7
 )
 
 // VisitTrailingField visits f at the end of a top-level value. It stays zero if the encoder omitted it.
