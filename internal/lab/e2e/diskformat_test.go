@@ -22,7 +22,7 @@ import (
 // Each testdata/data-directory-*.zip is a data directory that an earlier release wrote. v1 is that of the first format.
 // Never replace one. Add one for each release:
 //
-//	go test ./internal/lab/e2e -run TestWriteDataDirectoryFixture -fixture-output testdata/data-directory-0.6.0.zip
+//	go test ./internal/lab/e2e -run TestWriteDataDirectoryFixture -fixture-output testdata/data-directory-0.7.0.zip
 var fixtureOutput = flag.String("fixture-output", "", "`path` at which to create a data directory fixture")
 
 const (
