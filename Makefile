@@ -9,14 +9,15 @@ CLUSTER_PACKAGES := ./client ./examples/chat ./internal/lab/benchcli ./internal/
 # The tests of these packages drive a role in virtual time.
 ROLE_PACKAGES := ./internal/controller ./internal/gateway ./internal/store ./internal/store/replication
 SIM_PACKAGE := ./internal/lab/sim
-# .ci/run sets these, to spread the tests of the packages above over processes, and to give other packages their priorities.
+# .ci/run sets these, to spread the tests of the packages above over processes, and to give other packages their CPUs.
 SHARD_FLAGS ?=
-PRIORITY_FLAGS ?=
+AFFINITY_FLAGS ?=
 # The tests that package longtest marks run only with this variable.
 export ROOMD_LONG_TESTS := 1
 
 .PHONY: build release dev test race race-packages race-roles race-sim race-clusters race-packet-queue race-large
 .PHONY: safeguards-sim safeguards-e2e test-scale test-model test-upgrade test-kubernetes test-buckets
+.PHONY: compile-tests compile-race-tests compile-unsafe-tests install-linter
 .PHONY: lint format check-peers build-js bundle lint-js test-alerts test-js test-browser screenshot check clean
 
 build:
@@ -48,7 +49,7 @@ test:
 race: race-packages race-roles race-sim race-clusters race-packet-queue
 
 race-packages:
-	go test -race -timeout 1h $(PRIORITY_FLAGS) $(filter-out $(shell go list $(CLUSTER_PACKAGES) $(ROLE_PACKAGES) $(SIM_PACKAGE)),$(shell go list ./...))
+	go test -race -timeout 1h $(AFFINITY_FLAGS) $(filter-out $(shell go list $(CLUSTER_PACKAGES) $(ROLE_PACKAGES) $(SIM_PACKAGE)),$(shell go list ./...))
 
 race-roles:
 	go test -race -timeout 1h $(SHARD_FLAGS) $(ROLE_PACKAGES)
@@ -91,6 +92,18 @@ test-kubernetes:
 # Skipped unless minio is on the PATH, or where .ci/run installs it.
 test-buckets:
 	PATH="$(CURDIR)/bin/tools/minio/bin:$$PATH" go test -count=1 -race -v -run '^TestBucket' ./internal/store/backup/location ./internal/lab/e2e
+
+# These fill the build cache and run no test, so that CI compiles nothing beside its real-time tests.
+compile-tests:
+	go list -export -test ./... >/dev/null
+
+compile-race-tests:
+	go list -export -test -race ./... >/dev/null
+
+compile-unsafe-tests:
+	go list -export -test -tags roomd_unsafe ./internal/lab/e2e $(SIM_PACKAGE) >/dev/null
+
+install-linter: $(GOLANGCI_LINT)
 
 # Each run covers files that the build constraints of the other exclude.
 lint: $(GOLANGCI_LINT)
