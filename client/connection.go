@@ -14,6 +14,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/mabrook-studio/roomd/internal/protocol/subprotocol"
+	"github.com/mabrook-studio/roomd/internal/wsdial"
 )
 
 const (
@@ -157,7 +158,7 @@ func (c *connection) dialGateway(ticket string) error {
 		}
 	}
 	//nolint:bodyclose // websocket.Dial owns the response body.
-	transport, response, err := websocket.Dial(c.ctx, roomURL.String(), &websocket.DialOptions{
+	transport, response, err := wsdial.Dial(c.ctx, roomURL.String(), &websocket.DialOptions{
 		HTTPClient: s.options.HTTPClient, HTTPHeader: s.options.Header, Subprotocols: []string{subprotocol.Name},
 		CompressionMode: s.options.getCompressionMode(),
 	})

@@ -26,6 +26,7 @@ import (
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
+	"github.com/mabrook-studio/roomd/internal/wsdial"
 )
 
 // idleDuration is the length of the phase without a copy.
@@ -127,7 +128,7 @@ func (r round) restoreTarget(ctx context.Context) error {
 }
 
 func (r round) connect(ctx context.Context, room string) (*websocket.Conn, error) {
-	socket, _, err := websocket.Dial(ctx, r.gatewayURL+"/rooms/"+room, nil)
+	socket, _, err := wsdial.Dial(ctx, r.gatewayURL+"/rooms/"+room, nil)
 	return socket, err
 }
 

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
+
+	"github.com/mabrook-studio/roomd/internal/wsdial"
 )
 
 const (
@@ -36,7 +38,7 @@ type generator struct {
 func connectGenerator(ctx context.Context, gatewayURLs []string, roomCount int) (*generator, error) {
 	g := &generator{startTime: time.Now(), random: rand.New(rand.NewPCG(rand.Uint64(), 0)), lastNumbers: map[[2]uint32]uint64{}}
 	for index := range uint32(roomCount) {
-		socket, _, err := websocket.Dial(ctx, gatewayURLs[int(index)%len(gatewayURLs)]+"/rooms/"+formatAddress(index), nil)
+		socket, _, err := wsdial.Dial(ctx, gatewayURLs[int(index)%len(gatewayURLs)]+"/rooms/"+formatAddress(index), nil)
 		if err != nil {
 			return nil, err
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
+	"github.com/mabrook-studio/roomd/internal/wsdial"
 )
 
 // readFile takes a path relative to the repository's root.
@@ -79,7 +80,7 @@ func TestTutorialRunsAsASeparateModule(t *testing.T) {
 		cluster, err := devcluster.Start(ctx, devcluster.NewConfig(filepath.Join(directory, "chat"), filepath.Join(directory, ".roomd"), basePort))
 		require.NoError(t, err)
 		t.Cleanup(cluster.Stop)
-		socket, _, err := websocket.Dial(ctx, cluster.GetManifest().ListGatewayURLs()[0]+"/rooms/chat/lobby", nil)
+		socket, _, err := wsdial.Dial(ctx, cluster.GetManifest().ListGatewayURLs()[0]+"/rooms/chat/lobby", nil)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = socket.CloseNow() })
 		return cluster, socket

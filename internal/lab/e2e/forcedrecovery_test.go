@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/wsdial"
 )
 
 // startStaleSource leaves only store-2 running, which lacks the key "missed" of whiteboard/a.
@@ -116,7 +116,7 @@ func TestExcludedReplicasAcknowledgeNothingThroughAGateway(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
 	defer cancel()
 	for ctx.Err() == nil {
-		if conn, _, err := websocket.Dial(ctx, gatewayURL+"/rooms/whiteboard/a", nil); err == nil { //nolint:bodyclose // Dial closes it.
+		if conn, _, err := wsdial.Dial(ctx, gatewayURL+"/rooms/whiteboard/a", nil); err == nil { //nolint:bodyclose // Dial closes it.
 			_, snapshot, err := conn.Read(ctx)
 			require.Error(t, err, "an excluded replica committed a join, which got %s", snapshot)
 			_ = conn.CloseNow()

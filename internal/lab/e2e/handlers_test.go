@@ -20,6 +20,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
 	"github.com/mabrook-studio/roomd/internal/lab/longtest"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/wsdial"
 )
 
 var (
@@ -107,7 +108,7 @@ func checkFaultyRoom(t *testing.T, location, fault, causePattern string) {
 // retryFrame sends text on one new socket after another, until ctx ends.
 func retryFrame(ctx context.Context, url, text string) {
 	for ; ctx.Err() == nil; time.Sleep(250 * time.Millisecond) {
-		if conn, _, err := websocket.Dial(ctx, url, nil); err == nil { //nolint:bodyclose // Dial closes it.
+		if conn, _, err := wsdial.Dial(ctx, url, nil); err == nil { //nolint:bodyclose // Dial closes it.
 			_ = conn.Write(ctx, websocket.MessageText, []byte(text))
 			_, _, _ = conn.Read(ctx)
 			_ = conn.CloseNow()

@@ -15,6 +15,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/wsdial"
 )
 
 // joinRepeatedly opens new connections to both listeners of gateway until ctx ends, and returns the first failure.
@@ -23,7 +24,7 @@ func joinRepeatedly(ctx context.Context, gateway devcluster.Node) error {
 	requestContext := context.WithoutCancel(ctx)
 	for ctx.Err() == nil {
 		//nolint:bodyclose // Dial closes it
-		conn, _, err := websocket.Dial(requestContext, gateway.URL+"/rooms/whiteboard/joins", &websocket.DialOptions{HTTPClient: client})
+		conn, _, err := wsdial.Dial(requestContext, gateway.URL+"/rooms/whiteboard/joins", &websocket.DialOptions{HTTPClient: client})
 		if err != nil {
 			return err
 		}

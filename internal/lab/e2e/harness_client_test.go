@@ -6,6 +6,8 @@ import (
 	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
 	"github.com/stretchr/testify/require"
+
+	"github.com/mabrook-studio/roomd/internal/wsdial"
 )
 
 // whiteboardFrame has the fields of every frame that the tests send or receive.
@@ -31,7 +33,7 @@ type whiteboardClient struct {
 
 func dialRoom(t *testing.T, gatewayURL, room string, options *websocket.DialOptions) *whiteboardClient {
 	t.Helper()
-	conn, _, err := websocket.Dial(newContext(t), gatewayURL+"/rooms/"+room, options) //nolint:bodyclose // Dial closes it.
+	conn, _, err := wsdial.Dial(newContext(t), gatewayURL+"/rooms/"+room, options) //nolint:bodyclose // Dial closes it.
 	require.NoError(t, err)
 	conn.SetReadLimit(-1)
 	t.Cleanup(func() { _ = conn.CloseNow() })

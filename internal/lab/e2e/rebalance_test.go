@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/wsdial"
 )
 
 const rebalanceSocketCount = 100
@@ -30,7 +31,7 @@ func startUnbalancedCluster(t *testing.T, selectGateway func(closeNumber int64) 
 					return
 				}
 				var err error
-				conn, _, err = websocket.Dial(t.Context(), gatewayURLs[gatewayIndex]+"/rooms/"+room, nil) //nolint:bodyclose // The library closes it.
+				conn, _, err = wsdial.Dial(t.Context(), gatewayURLs[gatewayIndex]+"/rooms/"+room, nil) //nolint:bodyclose // The library closes it.
 				if t.Context().Err() != nil || !assert.NoError(t, err) {
 					return
 				}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/wsdial"
 )
 
 func TestDevDeploysEachVersionOfAScriptThatLoads(t *testing.T) {
@@ -23,7 +24,7 @@ func TestDevDeploysEachVersionOfAScriptThatLoads(t *testing.T) {
 	saveScript(string(counter))
 	dev := startProcess(t, filepath.Join(t.TempDir(), "dev.log"), slices.Concat([]string{binaryPath}, fixture.buildArgs(), []string{"--script", path})...)
 	dev.waitForOutput("/rooms/counter/demo")
-	socket, _, err := websocket.Dial(newContext(t), fixture.readManifest().ListGatewayURLs()[0]+"/rooms/counter/a", nil) //nolint:bodyclose // The socket owns it.
+	socket, _, err := wsdial.Dial(newContext(t), fixture.readManifest().ListGatewayURLs()[0]+"/rooms/counter/a", nil) //nolint:bodyclose // The socket owns it.
 	require.NoError(t, err)
 	defer func() { _ = socket.CloseNow() }()
 	requireCount := func(expected string) {
@@ -72,7 +73,7 @@ func TestDevDeploysAScriptThatRenamesAType(t *testing.T) {
 	}
 	requireRoom := func(typeName string) {
 		url := fixture.readManifest().ListGatewayURLs()[0] + "/rooms/" + typeName + "/a"
-		socket, _, err := websocket.Dial(newContext(t), url, nil) //nolint:bodyclose // The socket owns it.
+		socket, _, err := wsdial.Dial(newContext(t), url, nil) //nolint:bodyclose // The socket owns it.
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = socket.CloseNow() })
 		_, frame, err := socket.Read(newContext(t))

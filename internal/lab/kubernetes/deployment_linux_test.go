@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
+	"github.com/mabrook-studio/roomd/internal/wsdial"
 )
 
 const loadRoomCount = 24
@@ -103,7 +104,7 @@ func (d deployment) startLoad(t *testing.T) {
 	gateways := d.listPods("gateway")
 	for index := range loadRoomCount {
 		url := fmt.Sprintf("wss://%s/rooms/whiteboard/%s?token=%s", gateways[index%len(gateways)].getAddress("clients"), rand.Text(), token)
-		conn, _, err := websocket.Dial(t.Context(), url, &websocket.DialOptions{HTTPClient: d.client}) //nolint:bodyclose // Dial closes it.
+		conn, _, err := wsdial.Dial(t.Context(), url, &websocket.DialOptions{HTTPClient: d.client}) //nolint:bodyclose // Dial closes it.
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = conn.CloseNow() })
 		require.NoError(t, wsjson.Read(t.Context(), conn, new(whiteboardFrame)), "snapshot of room %d", index)
