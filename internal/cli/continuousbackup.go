@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mabrook-studio/roomd/internal/store/backup"
+	"github.com/mabrook-studio/roomd/internal/store/backup/location"
 )
 
 const (
@@ -65,11 +67,16 @@ func (b *continuousBackup) runBackup(path string) error {
 		return err
 	}
 	directory := target.GetDirectory()
-	progress, err := backup.ReadProgress(directory)
+	if err := b.retryDuringOutage(target.CheckDirectoryOutput); err != nil {
+		return err
+	}
+	err = b.retryDuringOutage(func() (err error) {
+		b.progress, err = backup.ReadProgress(directory)
+		return err
+	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	b.progress = progress
 	if b.monitoringAddress != "" {
 		address, err := normalizeMonitoringAddress(b.monitoringAddress)
 		if err != nil {
@@ -88,10 +95,21 @@ func (b *continuousBackup) runBackup(path string) error {
 	}
 	defer client.Close()
 	options := backup.ContinuousOptions{Retention: b.retention, OnSave: b.reportProgress, OnFailure: b.reportFailure}
-	if err := client.WriteContinuously(b.Context(), directory, options); err != nil {
+	if err := b.retryDuringOutage(func() error { return client.WriteContinuously(b.Context(), directory, options) }); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+// retryDuringOutage lets the backup's start wait for its bucket, as a running backup does.
+func (b *continuousBackup) retryDuringOutage(run func() error) error {
+	for {
+		err := run()
+		if !errors.Is(err, location.ErrOutage) || b.Context().Err() != nil {
+			return err
+		}
+		b.reportFailure(err)
+	}
 }
 
 func (b *continuousBackup) getProgress() backup.Progress {

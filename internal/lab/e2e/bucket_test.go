@@ -37,6 +37,35 @@ func TestBucketHoldsBackupsAndExports(t *testing.T) {
 	target.requireLargeTree("copy", large)
 }
 
+func TestBucketRequestIsRepeatedWithoutATimeout(t *testing.T) {
+	server := s3test.StartServer(t)
+	var requestCount atomic.Int64
+	server.SetFault(func(w http.ResponseWriter, r *http.Request, server http.Handler) {
+		if requestCount.Add(1) <= 3 {
+			s3test.DropRequest(w, r, server)
+		}
+		server.ServeHTTP(w, r)
+	})
+	startTreeCluster(t).runAdmin("backup", "s3://"+s3test.Bucket+"/rooms.backup", "--timeout", "0").requireSuccess()
+}
+
+func TestBucketOutageAtTheStartDoesNotEndAContinuousBackup(t *testing.T) {
+	server := s3test.StartServer(t)
+	const url = "s3://" + s3test.Bucket + "/continuous"
+	cluster := startTreeCluster(t)
+	var firstRequestTime atomic.Pointer[time.Time]
+	server.SetFault(func(w http.ResponseWriter, r *http.Request, server http.Handler) {
+		if firstRequestTime.CompareAndSwap(nil, new(time.Now())); time.Since(*firstRequestTime.Load()) < 7*time.Second {
+			http.NotFound(w, r)
+		} else {
+			server.ServeHTTP(w, r)
+		}
+	})
+	cluster.startAdmin("backup", "--continuous", url, "--timeout", "5s")
+	require.Eventually(t, func() bool { return firstRequestTime.Load() != nil }, time.Minute, statusPollInterval)
+	waitForBackup(t, url)
+}
+
 func TestBucketRestoresADestroyedClusterAfterAnOutageAndATakeover(t *testing.T) {
 	server := s3test.StartServer(t)
 	const url = "s3://" + s3test.Bucket + "/continuous"

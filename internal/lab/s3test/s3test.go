@@ -68,13 +68,7 @@ func StartServer(t *testing.T) *Server {
 		}
 	}))
 	t.Cleanup(proxy.Close)
-	for name, value := range map[string]string{
-		"AWS_ACCESS_KEY_ID": "test-key", "AWS_SECRET_ACCESS_KEY": "test-secret", "AWS_SESSION_TOKEN": "", "AWS_PROFILE": "",
-		"AWS_ENDPOINT_URL_S3": proxy.URL, "AWS_REGION": "us-east-1", "AWS_EC2_METADATA_DISABLED": "true",
-		"AWS_CONFIG_FILE": os.DevNull, "AWS_SHARED_CREDENTIALS_FILE": os.DevNull,
-	} {
-		t.Setenv(name, value)
-	}
+	SetEnvironment(t, proxy.URL)
 	settings, err := config.LoadDefaultConfig(t.Context())
 	require.NoError(t, err)
 	s.Client = s3.NewFromConfig(settings, func(options *s3.Options) {
@@ -85,4 +79,15 @@ func StartServer(t *testing.T) *Server {
 		assert.NoError(t, err)
 	}, time.Minute, 50*time.Millisecond)
 	return s
+}
+
+// SetEnvironment makes the AWS settings of the test and its child processes name only the server at endpointURL.
+func SetEnvironment(t *testing.T, endpointURL string) {
+	for name, value := range map[string]string{
+		"AWS_ACCESS_KEY_ID": "test-key", "AWS_SECRET_ACCESS_KEY": "test-secret", "AWS_SESSION_TOKEN": "", "AWS_PROFILE": "",
+		"AWS_ENDPOINT_URL_S3": endpointURL, "AWS_REGION": "us-east-1", "AWS_EC2_METADATA_DISABLED": "true",
+		"AWS_CONFIG_FILE": os.DevNull, "AWS_SHARED_CREDENTIALS_FILE": os.DevNull,
+	} {
+		t.Setenv(name, value)
+	}
 }

@@ -85,10 +85,14 @@ func (c *Client) WriteContinuously(ctx context.Context, files location.Directory
 	})
 	workers.Go(func() error { return r.runErasures(ctx) })
 	workers.Go(func() error { return directory.runSizeChecks(ctx) })
-	workers.Go(func() error { return directory.runScrubs(ctx) })
+	workers.Go(func() error { return directory.runScrubs(ctx, options.OnFailure) })
 	workers.Go(func() error { return r.runSaves(ctx) })
 	r.renewLeases(ctx)
-	err = cmp.Or(workers.Wait(), r.saveProgress())
+	err = workers.Wait()
+	// A successor deletes segments that this manifest lists, so only a save tells a supersession from damage.
+	if saveError := r.saveProgress(); err == nil || errors.Is(saveError, location.ErrSuperseded) {
+		err = saveError
+	}
 	if errors.Is(err, location.ErrSuperseded) {
 		r.reportSupersession(context.WithoutCancel(ctx))
 	}

@@ -2,20 +2,15 @@ package location
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"net"
 	"net/http"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/logging"
 )
 
@@ -27,9 +22,6 @@ const (
 	// maxConcurrentDownloads is shared by all open files, so that each download gets a part of the bandwidth.
 	maxConcurrentDownloads = 16
 )
-
-// errConditionFailed is the answer to a conditional request whose object has another version.
-var errConditionFailed = errors.New("the object has been replaced")
 
 // bucket sends the requests for one S3 bucket.
 type bucket struct {
@@ -45,6 +37,9 @@ type bucket struct {
 func newBucket(ctx context.Context, name string, timeout time.Duration) (*bucket, error) {
 	httpClient := awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
 		t.DialContext, t.MaxIdleConnsPerHost = dialServer, maxConcurrentDownloads
+		// HTTP/2 shares a connection, so other requests would renew the stall timeout of one that is never answered.
+		t.Protocols, t.TLSClientConfig.NextProtos = new(http.Protocols), nil
+		t.Protocols.SetHTTP1(true)
 	})
 	settings, err := config.LoadDefaultConfig(ctx,
 		config.WithDefaultRegion("us-east-1"), config.WithHTTPClient(httpClient), config.WithLogger(logging.Nop{}))
@@ -61,16 +56,19 @@ func newBucket(ctx context.Context, name string, timeout time.Duration) (*bucket
 	}, nil
 }
 
-// sendRequest repeats send while it fails temporarily. Its error matches
+// sendRequest repeats send while it fails temporarily, for retryTimeout from its first failure. Its error matches
 // [fs.ErrNotExist], errConditionFailed or [ErrUnavailable], and names key.
 func (b *bucket) sendRequest(key string, send func(context.Context) error) error {
-	deadline := time.Now().Add(b.retryTimeout)
+	var deadline time.Time
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		err := send(context.WithoutCancel(b.retryContext))
 		if err == nil {
 			return nil
 		}
-		if !isTemporaryError(err) || time.Now().After(deadline) || b.retryContext.Err() != nil {
+		if deadline.IsZero() {
+			deadline = time.Now().Add(b.retryTimeout)
+		}
+		if !isTemporaryError(err) || !time.Now().Before(deadline) || b.retryContext.Err() != nil {
 			return fmt.Errorf("%s: %w", b.formatURL(key), classifyError(err))
 		}
 		time.Sleep(delay)
@@ -78,30 +76,6 @@ func (b *bucket) sendRequest(key string, send func(context.Context) error) error
 }
 
 func (b *bucket) formatURL(key string) string { return "s3://" + *b.name + "/" + key }
-
-func getErrorCode(err error) string {
-	if answer, ok := errors.AsType[smithy.APIError](err); ok {
-		return answer.ErrorCode()
-	}
-	return ""
-}
-
-func isTemporaryError(err error) bool {
-	return retry.IsErrorRetryables(retry.DefaultRetryables).IsErrorRetryable(err).Bool() ||
-		errors.Is(err, io.ErrUnexpectedEOF) || getErrorCode(err) == "ConditionalRequestConflict"
-}
-
-func classifyError(err error) error {
-	switch getErrorCode(err) {
-	case "NoSuchKey", "NotFound":
-		return fs.ErrNotExist
-	case "PreconditionFailed":
-		return errConditionFailed
-	default:
-		// The cause is only text, so that a missing credentials file does not pass for a missing object.
-		return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
-	}
-}
 
 func dialServer(ctx context.Context, network, address string) (net.Conn, error) {
 	conn, err := (&net.Dialer{Timeout: stallTimeout}).DialContext(ctx, network, address)

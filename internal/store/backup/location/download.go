@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 )
 
@@ -135,6 +136,9 @@ func (r *objectReader) fetchRange(ctx context.Context, d *download) error {
 		return err
 	}
 	defer output.Body.Close()
+	if isWhole := d.end-d.start == r.size && aws.ToInt64(output.ContentLength) == r.size; output.ContentRange == nil && !isWhole {
+		return errForeignResponse
+	}
 	d.data = make([]byte, d.end-d.start)
 	if _, err := io.ReadFull(output.Body, d.data); err != nil {
 		return fmt.Errorf("%w: %w", io.ErrUnexpectedEOF, err)

@@ -62,6 +62,9 @@ func (p LocalPath) CheckOutput(overwrite bool) error {
 	return nil
 }
 
+// CheckDirectoryOutput implements [Path]. The file system itself refuses a directory in place of a file.
+func (LocalPath) CheckDirectoryOutput() error { return nil }
+
 // Create implements [Path].
 func (p LocalPath) Create(overwrite bool) (PendingFile, error) {
 	directory := filepath.Dir(string(p))

@@ -17,6 +17,8 @@ const ManifestName = "MANIFEST"
 var (
 	// ErrUnavailable marks a failure that says nothing about a file, such as an outage or a missing permission.
 	ErrUnavailable = errors.New("the bucket is unavailable")
+	// ErrOutage is an [ErrUnavailable] that can end without a change of the settings.
+	ErrOutage = fmt.Errorf("%w", ErrUnavailable)
 	// ErrSuperseded is the result of every [Directory.WriteManifest] once another writer has replaced the manifest.
 	ErrSuperseded = errors.New("another backup is writing to this location, or its manifest was deleted")
 	// ErrExists refuses to replace a file.
@@ -30,6 +32,8 @@ type Path interface {
 	Open() (File, error)
 	// CheckOutput fails if Create or its Commit would refuse the path now.
 	CheckOutput(overwrite bool) error
+	// CheckDirectoryOutput fails if a continuous backup at the path could not be read from it.
+	CheckDirectoryOutput() error
 	// Create returns a file that appears only when it is complete.
 	Create(overwrite bool) (PendingFile, error)
 	GetDirectory() Directory
@@ -71,9 +75,11 @@ type PendingFile interface {
 }
 
 var (
-	// urlPattern needs two characters in a scheme, so that it matches no drive letter.
-	// Joining paths leaves a URL with one slash.
-	urlPattern    = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]+://?`)
+	// urlPattern matches up to the scheme of anything that is meant as a URL:
+	//   - a scheme and a slash, since joining paths leaves one; with two characters, it matches no drive letter;
+	//   - the locations of rclone and restic, an ARN, and s3:// without its colon;
+	//   - a URL after other characters, such as the quotes that an environment file keeps.
+	urlPattern    = regexp.MustCompile(`(?is)^\s*[a-z][a-z0-9+.-]+://?|^\s*(s3a?|gs|b2|azure|rclone|arn):|^\s*s3//|^.*?://`)
 	bucketPattern = regexp.MustCompile(`^[A-Za-z0-9._-]+$`)
 )
 

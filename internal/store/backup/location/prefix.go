@@ -2,15 +2,19 @@ package location
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
 // prefix is a [Directory] in a bucket.
@@ -41,12 +45,14 @@ func (p *prefix) CreateFile(name string) (PendingFile, error) { return p.getObje
 
 func (p *prefix) ListFiles() (map[string]int64, error) {
 	sizes := map[string]int64{}
-	pages := s3.NewListObjectsV2Paginator(p.client, &s3.ListObjectsV2Input{Bucket: p.name, Prefix: &p.keyPrefix, Delimiter: new("/")})
-	for pages.HasMorePages() {
+	input := s3.ListObjectsV2Input{Bucket: p.name, Prefix: &p.keyPrefix, Delimiter: new("/")}
+	for hasMorePages := true; hasMorePages; {
 		var page *s3.ListObjectsV2Output
 		err := p.sendRequest(p.keyPrefix, func(ctx context.Context) (err error) {
-			page, err = pages.NextPage(ctx)
-			return err
+			if page, err = p.client.ListObjectsV2(ctx, &input); err != nil {
+				return err
+			}
+			return requireField(page.Name)
 		})
 		if err != nil {
 			return nil, err
@@ -57,6 +63,8 @@ func (p *prefix) ListFiles() (map[string]int64, error) {
 		for _, entry := range page.CommonPrefixes {
 			sizes[strings.TrimPrefix(aws.ToString(entry.Prefix), p.keyPrefix)] = 0
 		}
+		input.ContinuationToken = page.NextContinuationToken
+		hasMorePages = aws.ToBool(page.IsTruncated) && aws.ToString(input.ContinuationToken) != ""
 	}
 	delete(sizes, "") // Consoles create this object to show an empty directory.
 	return sizes, nil
@@ -65,7 +73,11 @@ func (p *prefix) ListFiles() (map[string]int64, error) {
 func (p *prefix) RemoveFile(name string) error {
 	key := p.keyPrefix + name
 	return ignoreMissingFile(p.sendRequest(key, func(ctx context.Context) error {
-		_, err := p.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: p.name, Key: &key})
+		output, err := p.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: p.name, Key: &key})
+		// S3 answers 204, and some other servers 200 without a body.
+		if err == nil && middleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response).ContentLength != 0 {
+			return errForeignResponse
+		}
 		return err
 	}))
 }
@@ -80,8 +92,10 @@ func (p *prefix) ReadManifest() (data []byte, _ error) {
 		}
 		defer output.Body.Close()
 		p.manifestETag = output.ETag
-		data, err = io.ReadAll(output.Body)
-		return err
+		if data, err = io.ReadAll(output.Body); err != nil {
+			return fmt.Errorf("%w: %w", io.ErrUnexpectedEOF, err)
+		}
+		return requireField(output.ETag)
 	})
 	return data, err
 }
@@ -114,9 +128,10 @@ func (p *prefix) putManifest(data []byte) error {
 	return p.sendRequest(key, func(ctx context.Context) error {
 		input.Body = bytes.NewReader(data)
 		output, err := p.client.PutObject(ctx, &input)
-		if err == nil {
-			p.manifestETag = output.ETag
+		if err != nil {
+			return err
 		}
-		return err
+		p.manifestETag = cmp.Or(output.ETag, p.manifestETag)
+		return requireField(output.ETag)
 	})
 }

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -66,28 +69,48 @@ func (u *upload) getChecksumAlgorithm() types.ChecksumAlgorithm {
 	return types.ChecksumAlgorithmCrc32
 }
 
-func (u *upload) uploadPart() error {
-	return u.sendRequest(u.key, func(ctx context.Context) error {
-		if u.id == nil {
-			output, err := u.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
-				Bucket: u.name, Key: &u.key, Metadata: u.metadata, ChecksumAlgorithm: u.getChecksumAlgorithm(),
-			})
-			if err != nil {
-				return err
-			}
-			u.id = output.UploadId
-		}
-		number := new(int32(len(u.parts) + 1))
-		output, err := u.client.UploadPart(ctx, &s3.UploadPartInput{
-			Bucket: u.name, Key: &u.key, UploadId: u.id, PartNumber: number,
-			Body: bytes.NewReader(u.buffer), ChecksumAlgorithm: u.getChecksumAlgorithm(),
-		})
-		if err == nil {
-			u.parts = append(u.parts, types.CompletedPart{PartNumber: number, ETag: output.ETag, ChecksumCRC32: output.ChecksumCRC32})
-			u.buffer = u.buffer[:0]
-		}
-		return err
+// computeChecksum returns nil if the upload has no checksums. Left to the SDK, the checksum would be a trailer
+// over TLS, with the whole part as one chunk, and MinIO refuses chunks above 16 MiB.
+func (u *upload) computeChecksum() *string {
+	if u.getChecksumAlgorithm() == "" {
+		return nil
+	}
+	return new(base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(u.buffer))))
+}
+
+func (u *upload) createUpload(ctx context.Context) error {
+	output, err := u.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
+		Bucket: u.name, Key: &u.key, Metadata: u.metadata, ChecksumAlgorithm: u.getChecksumAlgorithm(),
 	})
+	if err != nil {
+		return err
+	}
+	u.id = output.UploadId
+	return requireField(u.id)
+}
+
+func (u *upload) uploadPart() error {
+	if u.id == nil {
+		if err := u.sendRequest(u.key, u.createUpload); err != nil {
+			return err
+		}
+	}
+	part := types.CompletedPart{PartNumber: new(int32(len(u.parts) + 1)), ChecksumCRC32: u.computeChecksum()}
+	err := u.sendRequest(u.key, func(ctx context.Context) error {
+		output, err := u.client.UploadPart(ctx, &s3.UploadPartInput{
+			Bucket: u.name, Key: &u.key, UploadId: u.id, PartNumber: part.PartNumber,
+			Body: bytes.NewReader(u.buffer), ChecksumCRC32: part.ChecksumCRC32,
+		})
+		if err != nil {
+			return err
+		}
+		part.ETag = output.ETag
+		return requireField(part.ETag)
+	})
+	if err == nil {
+		u.parts, u.buffer = append(u.parts, part), u.buffer[:0]
+	}
+	return err
 }
 
 func (u *upload) Commit() error {
@@ -111,18 +134,24 @@ func (u *upload) Commit() error {
 	return err
 }
 
-func (u *upload) completeObject(ctx context.Context) (err error) {
+func (u *upload) completeObject(ctx context.Context) error {
 	if u.id == nil {
-		_, err = u.client.PutObject(ctx, &s3.PutObjectInput{
+		output, err := u.client.PutObject(ctx, &s3.PutObjectInput{
 			Bucket: u.name, Key: &u.key, Metadata: u.metadata, IfNoneMatch: u.ifNoneMatch, Body: bytes.NewReader(u.buffer),
 		})
-		return err
+		if err != nil {
+			return err
+		}
+		return requireField(output.ETag)
 	}
-	_, err = u.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+	output, err := u.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
 		Bucket: u.name, Key: &u.key, UploadId: u.id, IfNoneMatch: u.ifNoneMatch,
 		MultipartUpload: &types.CompletedMultipartUpload{Parts: u.parts},
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return requireField(output.ETag)
 }
 
 // Discard makes one attempt. After an outage or a crash, only the bucket's lifecycle rule removes the parts.
