@@ -32,6 +32,7 @@ func mayLoseData(s *simulation, m *machine) bool {
 func (s *simulation) stopStaleStore(m *machine) {
 	s.faults.staleStore = m
 	s.faults.staleDiskCount++
+	s.faults.storesWithDiskFault = append(s.faults.storesWithDiskFault, m)
 	m.powerOff()
 }
 

@@ -86,7 +86,9 @@ func (c *conversation) newTap(sender, receiver *machine) func([]byte) {
 			logger.Debug(fmt.Sprintf("%s -> %s %T %.600s", sender.name, receiver.name, message, fmt.Sprintf("%+v", message)))
 		}
 		c.observeMessage(message, incarnation)
+		c.sim.verifyReport(message, sender)
 		c.sim.checkTrigger(message.Type(), sender, receiver)
+		c.sim.checkAppendTrigger(message, sender)
 		return true
 	}
 	return func(data []byte) {

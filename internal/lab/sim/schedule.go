@@ -44,6 +44,8 @@ type profile struct {
 	maxPause time.Duration
 	// hasLastingFault makes the first fault begin within a second, and last until the load ends.
 	hasLastingFault bool
+	// aimsAtAppends also freezes leaders whose entry is about to reach a follower.
+	aimsAtAppends bool
 }
 
 var (
@@ -82,10 +84,14 @@ type faultState struct {
 	repairs              []func()
 	// trigger is the type of the message whose sender or receiver gets the next fault, or zero.
 	trigger protocol.MessageType
+	// hasFrozenLeader is set from the trigger of a freezeFault until its store has reconnected.
+	hasFrozenLeader bool
 	// staleStore may still lack data that it had acknowledged. Until it has been
 	// repaired no other store restarts, because the shard would then wait for an operator.
 	staleStore     *machine
 	staleDiskCount int64
+	// storesWithDiskFault lists the stores whose disks have lost data at any time.
+	storesWithDiskFault []*machine
 }
 
 func (s *simulation) beginFaults() {
@@ -167,6 +173,11 @@ func (s *simulation) injectFault(target *machine) {
 		s.profile.name += " " + chosen.name
 		duration = faultPhaseDuration
 	}
+	s.beginFault(chosen, target, duration)
+}
+
+func (s *simulation) beginFault(chosen fault, target *machine, duration time.Duration) {
+	state := &s.faults
 	s.logger.Info("fault begins", "fault", chosen.name, "target", target.name, "duration", duration)
 	state.count++
 	state.activeCount++
