@@ -156,7 +156,7 @@ func (a *activator) activateEntries(shard protocol.ShardID, scan *indexScan, ent
 
 // activateRoom sends Activate if the current header of room calls for it, and reports whether it did.
 func (a *activator) activateRoom(shard protocol.ShardID, room protocol.RoomID) bool {
-	header, err := a.store.readHeader(shard, room)
+	header, err := a.store.rooms.GetHeader(shard, room)
 	if err != nil {
 		return false
 	}

@@ -99,7 +99,7 @@ func (l *leader) enqueueRequest(r request, command *protocol.Command) {
 	// Applying a command reads its room's header, and a failure there ends the replica. A sole voter would then lose
 	// all the rooms of the shard, also at each replay of its log, so such a command must not be logged.
 	if pipeline == nil {
-		if _, err := s.readHeader(r.shard, r.room); err != nil {
+		if _, err := s.rooms.GetHeader(r.shard, r.room); err != nil {
 			s.sendResult(r, s.reportReadError(r, err))
 			return
 		}

@@ -128,7 +128,7 @@ func (s *Store) handleAcquire(leader *leader, r request, command *protocol.Comma
 // It logs a load with the same Epoch and CommitSeq instead. That gets the same status as the commit,
 // in log order and from a quorum, and has no effect in any state.
 func (s *Store) handleCommit(leader *leader, r request, command *protocol.Command) {
-	header, err := s.readHeader(r.shard, r.room)
+	header, err := s.rooms.GetHeader(r.shard, r.room)
 	if err != nil {
 		s.sendResult(r, s.reportReadError(r, err))
 		return
@@ -152,20 +152,12 @@ func (s *Store) inspectRoom(r request) {
 
 // checkLocally evaluates the condition of command against the applied state, and returns it with the header.
 func (s *Store) checkLocally(r request, command *protocol.Command) protocol.Result {
-	header, err := s.readHeader(r.shard, r.room)
+	header, err := s.rooms.GetHeader(r.shard, r.room)
 	if err != nil {
 		return s.reportReadError(r, err)
 	}
 	status, _ := header.CheckCommand(command)
 	return protocol.Result{Status: status, Header: header}
-}
-
-func (s *Store) readHeader(shard protocol.ShardID, room protocol.RoomID) (*protocol.RoomHeader, error) {
-	header, err := s.rooms.GetHeader(shard, room)
-	if err != nil {
-		s.roomFS.RecordError(err)
-	}
-	return header, err
 }
 
 func (s *Store) reportReadError(r request, err error) protocol.Result {

@@ -36,7 +36,6 @@ type Store struct {
 
 	directory *dataDirectory
 	rooms     *roomstate.Machine
-	roomFS    *roomstate.CorruptBlockFS
 	endpoint  *link.Endpoint
 	replicas  *replication.Node
 	agent     *membership.Agent
@@ -174,10 +173,9 @@ func (s *Store) openSharedMemory(cluster protocol.ClusterID) continuity.Memory {
 
 func (s *Store) openReplicas() (err error) {
 	var positions []replication.Position
-	s.roomFS = &roomstate.CorruptBlockFS{FS: s.config.FS}
 	s.rooms, positions, err = roomstate.Open(roomstate.Config{
 		Loop:             s.loop,
-		FS:               s.roomFS,
+		FS:               s.config.FS,
 		Directory:        s.directory.getPath(roomsDirectory),
 		Logger:           s.config.Logger,
 		CacheBytes:       s.config.CacheBytes,

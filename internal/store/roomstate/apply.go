@@ -44,9 +44,6 @@ func (m *Machine) shouldSkipRoom(s *shard, room protocol.RoomID) bool {
 		return false
 	}
 	m.config.Logger.Error("the forced recovery loses the recent writes of a room whose header is corrupt", "shard", s.id, "room", room, "error", err)
-	if m.db.corruptBlocks != nil {
-		m.db.corruptBlocks.RecordError(err)
-	}
 	s.skippedRooms[room] = true
 	return true
 }

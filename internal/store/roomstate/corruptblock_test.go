@@ -1,47 +1,34 @@
 package roomstate_test
 
 import (
-	"bytes"
-	"io"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/mabrook-studio/roomd/internal/store/roomstate"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
-func TestPebbleAnalyzesACorruptBlockOnlyOnce(t *testing.T) {
-	fileSystem := &roomstate.CorruptBlockFS{FS: vfs.NewMem()}
-	db, err := pebble.Open("", &pebble.Options{FS: fileSystem, EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}})
-	require.NoError(t, err)
-	defer db.Close()
-	key, value := []byte("key"), []byte("stored value")
-	require.NoError(t, db.Set(key, value, nil))
-	require.NoError(t, db.Flush())
-	levels, err := db.SSTables()
-	require.NoError(t, err)
-	table, err := fileSystem.OpenReadWrite(levels[0][0].BackingSSTNum.String()+".sst", vfs.WriteCategoryUnspecified)
-	require.NoError(t, err)
-	defer table.Close()
-	data, err := io.ReadAll(table)
-	require.NoError(t, err)
-	offset := int64(bytes.Index(data, value))
-	_, err = table.WriteAt([]byte{^value[0]}, offset)
-	require.NoError(t, err)
+func TestCorruptBlockFailsBeforePebbleSearchesIt(t *testing.T) {
+	fileSystem, value := vfs.NewMem(), make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	f := openFixture(t, fileSystem, 1)
+	f.isOnlyCopy = true
+	f.createRoom(1, "t/a", protocol.Write{Key: []byte("key"), Value: value})
+	require.NoError(t, f.writeCheckpoint(1))
+	pattern := []byte(string(value[500_000:][:16]))
+	corruptBlocks(t, fileSystem, pattern)
 
-	_, _, err = db.Get(key)
-	require.ErrorContains(t, err, "checksum mismatch")
-	fileSystem.RecordError(err)
-	_, _, err = db.Get(key)
-	require.ErrorContains(t, err, "still has a wrong checksum")
+	_, err := f.loadRoom(1, "t/a")
 	require.True(t, pebble.IsCorruptionError(err))
+	require.ErrorContains(t, err, "has a checksum mismatch in the", "Pebble has verified the block itself")
+	require.True(t, f.machine.IsUnrepairable())
 
-	_, err = table.WriteAt([]byte{value[0]}, offset)
+	pattern[0] ^= 1
+	corruptBlocks(t, fileSystem, pattern) // This reverts the flipped bit.
+	entries, err := f.loadRoom(1, "t/a")
 	require.NoError(t, err)
-	actual, closer, err := db.Get(key)
-	require.NoError(t, err)
-	require.Equal(t, value, actual)
-	require.NoError(t, closer.Close())
+	require.Equal(t, []protocol.Entry{{Key: []byte("key"), Value: value}}, entries)
 }

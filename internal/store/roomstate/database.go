@@ -44,8 +44,6 @@ type database struct {
 	pebble             *pebble.DB
 	options            *pebble.Options
 	directory, staging string
-	// corruptBlocks is nil unless [Config.FS] has that type.
-	corruptBlocks *CorruptBlockFS
 	// lastCheckpoint belongs to the checkpoint in progress.
 	lastCheckpoint checkpointNumber
 	// tableCount names the staged tables.
@@ -79,7 +77,6 @@ func openDatabase(config *Config) (*database, error) {
 		iterators:  map[*pebble.Iterator]struct{}{},
 		openTables: map[*tableWriter]struct{}{},
 	}
-	d.corruptBlocks, _ = config.FS.(*CorruptBlockFS)
 	d.compactions.FS = readErrorFS{config.FS, d.panicIfExcising}
 	d.jobContext, d.cancelJobs = context.WithCancel(context.Background())
 	d.options = &pebble.Options{

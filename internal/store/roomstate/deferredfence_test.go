@@ -11,7 +11,6 @@ import (
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store/replication"
-	"github.com/mabrook-studio/roomd/internal/store/roomstate"
 )
 
 func (f *fixture) writeFence(t *testing.T, number uint32) {
@@ -39,7 +38,7 @@ func fenceUnreadableRoom(t *testing.T, format protocol.Format) (fileSystem *vfs.
 	}
 	require.NoError(t, f.writeCheckpoint(1))
 	fileSystem = fileSystem.CrashClone(vfs.CrashCloneCfg{})
-	f = openFixture(t, &roomstate.CorruptBlockFS{FS: fileSystem}, 1)
+	f = openFixture(t, fileSystem, 1)
 	f.isOnlyCopy = true
 	pattern := []byte(room[100:116])
 	corruptBlocks(t, fileSystem, pattern)

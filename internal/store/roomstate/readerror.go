@@ -46,9 +46,12 @@ func (f readErrorFile) Read(buffer []byte) (int, error) {
 
 func (f readErrorFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	size, err := f.File.ReadAt(buffer, offset)
-	// Tables are immutable, and readers request only ranges within their size.
-	if size < len(buffer) && errors.Is(err, io.EOF) && strings.HasSuffix(f.path, ".sst") {
+	switch {
+	case !strings.HasSuffix(f.path, ".sst"):
+	case size < len(buffer) && errors.Is(err, io.EOF): // Tables are immutable, and readers request only ranges within their size.
 		err = fmt.Errorf("%w: table %s is truncated: read %d of %d bytes at offset %d", pebble.ErrCorruption, f.path, size, len(buffer), offset)
+	case err == nil && isCorruptBlock(buffer):
+		err = fmt.Errorf("%w: table %s has a checksum mismatch in the %d bytes at offset %d", pebble.ErrCorruption, f.path, size, offset)
 	}
 	if err = classifyReadError(err); err != nil {
 		f.onReadError(err)

@@ -56,8 +56,6 @@ func (d *database) listReadableRooms(shard protocol.ShardID) (rooms []protocol.R
 			}
 		case !isCorruption(err):
 			return nil, err
-		case d.corruptBlocks != nil:
-			d.corruptBlocks.RecordError(err)
 		}
 	}
 	return rooms, nil

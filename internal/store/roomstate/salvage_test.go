@@ -16,7 +16,6 @@ import (
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store/replication"
-	"github.com/mabrook-studio/roomd/internal/store/roomstate"
 )
 
 // corruptBlocks flips a bit at every occurrence of each of patterns in the oldest table.
@@ -56,8 +55,7 @@ func TestFenceCoversEveryReadableRoomOfACorruptShard(t *testing.T) {
 	f.applyCommands(1, protocol.Command{Room: rooms[301], Epoch: 1, CommitSeq: 2})
 	require.NoError(t, f.writeCheckpoint(1))
 	fileSystem = fileSystem.CrashClone(vfs.CrashCloneCfg{})
-	roomFS := &roomstate.CorruptBlockFS{FS: fileSystem}
-	f = openFixture(t, roomFS, 1)
+	f = openFixture(t, fileSystem, 1)
 	f.isOnlyCopy = true
 	corruptBlocks(t, fileSystem, []byte(rooms[300][100:116]), []byte(rooms[700][100:116]))
 
@@ -72,7 +70,6 @@ func TestFenceCoversEveryReadableRoomOfACorruptShard(t *testing.T) {
 	for _, index := range []int{300, 700} {
 		_, err := f.machine.GetHeader(1, rooms[index])
 		require.Error(t, err, "a lost room must not look absent")
-		roomFS.RecordError(err)
 	}
 	for _, room := range rooms {
 		if header, err := f.machine.GetHeader(1, room); err == nil {
