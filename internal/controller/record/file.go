@@ -34,6 +34,9 @@ const (
 // writeInterval is the least time before a write that only raises commits, and before the retry of a failed one.
 const writeInterval = time.Second
 
+// stallTimeout is the duration at which a write in progress counts as failed.
+const stallTimeout = 5 * time.Second
+
 // File is the record in a locked directory. It must be used only on its loop.
 type File struct {
 	loop       env.Loop
@@ -105,8 +108,13 @@ func (f *File) Close() {
 // GetSynced returns what a restart would read. The caller must not modify it.
 func (f *File) GetSynced() *Record { return &f.synced }
 
-// GetWriteError returns the error of the last write, or nil.
-func (f *File) GetWriteError() error { return f.writeError }
+// GetWriteError returns nil unless the last write has failed, or the one in progress has stalled.
+func (f *File) GetWriteError() error {
+	if f.isWriting && f.loop.Now().Sub(f.lastWriteTime) >= stallTimeout {
+		return fmt.Errorf("the disk is stalled: a write has lasted over %v", stallTimeout)
+	}
+	return f.writeError
+}
 
 // SaveIfDue starts to write current if that differs from the file. It is called periodically, and retains no memory of current.
 func (f *File) SaveIfDue(current *Record) {

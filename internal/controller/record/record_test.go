@@ -75,6 +75,21 @@ func TestFailedWriteIsReportedAndRepeated(t *testing.T) {
 	require.Equal(t, newRecord(), readAfterPowerLoss(t, disk))
 }
 
+func TestStalledWriteIsReported(t *testing.T) {
+	world := simenv.NewWorld(1)
+	process := world.NewProcess("controller")
+	process.DiskLatency = simenv.Latency{Min: 2 * stallTimeout, Max: 2 * stallTimeout}
+	file, err := Open(process, vfs.NewMem(), directory, discardLogger)
+	require.NoError(t, err)
+	file.SaveIfDue(newRecord())
+	world.RunFor(stallTimeout / 2)
+	require.NoError(t, file.GetWriteError())
+	world.RunFor(stallTimeout)
+	require.ErrorContains(t, file.GetWriteError(), "stalled")
+	world.RunFor(stallTimeout)
+	require.NoError(t, file.GetWriteError())
+}
+
 func TestOpenRefusesALockedDirectoryAndALaterFormat(t *testing.T) {
 	loop, disk := simenv.NewWorld(1).NewProcess("controller"), vfs.NewMem()
 	file, err := Open(loop, disk, directory, discardLogger)
