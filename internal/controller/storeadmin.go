@@ -85,6 +85,8 @@ func (c *clusterState) checkStop(id protocol.NodeID) (admin.StopCheck, error) {
 		case check.IsSafe || p.ID == store.ID:
 		case p.store.IsDiskFull:
 			check.Reasons = append(check.Reasons, fmt.Sprintf("store %q does not count, because its disk is full", p.ID))
+		case p.hasCorruptState:
+			check.Reasons = append(check.Reasons, fmt.Sprintf("store %q does not count, because its database is corrupt", p.ID))
 		case p.isUnready:
 			check.Reasons = append(check.Reasons, fmt.Sprintf("store %q does not count, because it is not ready, behind or stopping", p.ID))
 		}
@@ -95,7 +97,7 @@ func (c *clusterState) checkStop(id protocol.NodeID) (admin.StopCheck, error) {
 // isWritableVoter consults the running process of store id, because the leader's report may describe an earlier one.
 func (c *clusterState) isWritableVoter(id protocol.NodeID, shard protocol.ShardID) bool {
 	p := c.directory.findStore(id)
-	if p == nil || !p.isAlive() || p.isUnready || p.store.IsDiskFull {
+	if p == nil || !p.isAlive() || p.isUnready || p.store.IsDiskFull || p.hasCorruptState { // Earlier releases are ready despite the last two.
 		return false
 	}
 	replica := p.findReplica(shard)

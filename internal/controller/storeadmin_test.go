@@ -14,8 +14,9 @@ import (
 // In each case, the leaders still report store-0 as a current voter.
 func TestCheckStopCountsOnlyWritableVoters(t *testing.T) {
 	for name, editReport := range map[string]func(*protocol.Report){
-		"unready":   func(report *protocol.Report) { report.IsUnready = true },
-		"full disk": func(report *protocol.Report) { report.Store.IsDiskFull = true },
+		"unready":          func(report *protocol.Report) { report.IsUnready = true },
+		"corrupt database": func(report *protocol.Report) { report.HasCorruptState = true },
+		"full disk":        func(report *protocol.Report) { report.Store.IsDiskFull = true },
 		"no replicas": func(report *protocol.Report) {
 			report.Store.Replicas = slicesx.Filter(report.Store.Replicas, isLeaderReplica)
 		},

@@ -61,6 +61,8 @@ type ReplicaReport struct {
 	// HasDiskEvidence says that an operator has confirmed the disk, or that the replica was verified
 	// before its process restarted on the same boot, and has the log of that time.
 	HasDiskEvidence bool
+	// IsDivergenceProven accompanies IsDiverged, unless the sender runs release 0.6.0 or an earlier one.
+	IsDivergenceProven bool
 }
 
 func (*ReplicaReport) Type() MessageType { return TypeReplicaReport }
@@ -99,6 +101,9 @@ func (m *ReplicaReport) VisitFields(c *wire.Codec) {
 	}
 	if c.HasMore() {
 		wire.Bool(c, &m.HasDiskEvidence)
+	}
+	if c.HasMore() {
+		wire.Bool(c, &m.IsDivergenceProven)
 	}
 }
 

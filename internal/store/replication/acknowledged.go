@@ -56,15 +56,19 @@ func (g *group) verifyNewLeaderLog() bool {
 	return true
 }
 
-// verifyLeaderLog reports whether a leader that has committed an entry of its own term may continue, given that
+// verifyLeaderLog reports whether a leader that has applied an entry of its own term may continue, given that
 // entry was committed. Otherwise it makes the replica step down or stop. A forced recovery voids earlier entries.
+//
+// Invariant: a leader judges only entries that are not after its applied one. Those are in its applied state unless the shard has two histories.
+//
+// Suppose that the leader sends an entry and pauses before it applies that. Its successor commits the entry, and a client reports it.
+// The former leader cannot tell that from another history, so it steps down, and a leader of a later term decides.
 func (g *group) verifyLeaderLog(entry protocol.CommittedEntry) bool {
 	switch {
 	case entry.Index == 0 || entry.Generation != g.getOwnGeneration():
 		return true
-	case entry.Term > g.term:
-		// Either another leader has replaced this one, or old disks have forgotten terms. In that case the next leader lacks entry.
-		g.stepLocal(raftpb.MsgStorageAppendResp, entry.Term)
+	case g.applied.IsBehind(protocol.EntryID{Term: entry.Term, Index: entry.Index}):
+		g.stepLocal(raftpb.MsgStorageAppendResp, max(entry.Term, g.term+1))
 	case g.lacksEntry(entry):
 		g.env.logger.Error("disks are old: the leader lacks an entry that a client has seen committed",
 			"shard", g.shard, "entry_term", entry.Term, "entry_index", entry.Index, "term", g.term, "last_index", g.log.getLastIndex())

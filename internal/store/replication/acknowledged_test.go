@@ -52,6 +52,31 @@ func TestAcknowledgedCommitOfALaterTermOnlyDeposesALeader(t *testing.T) {
 	require.NoError(t, leader.node.groups[0].damage)
 }
 
+// pauseLeaderBeforeApply returns a paused leader whose last entry its successor has committed, and the commit that this reports to clients.
+func pauseLeaderBeforeApply(t *testing.T) (cluster *testCluster, stale *testStore, commits *protocol.AcknowledgedCommits) {
+	cluster, stale, b, c := startTripleWithTokens(t)
+	cluster.blockRoute(b, stale)
+	cluster.blockRoute(c, stale)
+	require.NoError(t, stale.propose(0).err)
+	cluster.world.RunFor(100 * time.Millisecond)
+	stale.process.Pause()
+	cluster.waitUntil(2*time.Second, "another store leads", func() bool { return cluster.findLeader(0) != nil })
+	cluster.world.RunFor(2 * time.Second)
+	commits = cluster.getLastCommits()
+	require.Equal(t, stale.node.GetTerm(0), commits.Entries[0].Term)
+	return cluster, stale, commits
+}
+
+func TestLeaderStepsDownIfItsSuccessorHasCommittedItsLastEntry(t *testing.T) {
+	cluster, stale, commits := pauseLeaderBeforeApply(t)
+	stale.process.Resume()
+	stale.node.AddAcknowledgedCommits(commits)
+	require.NoError(t, stale.node.groups[0].damage)
+	require.False(t, stale.node.IsLeader(0))
+	cluster.healAll()
+	cluster.waitUntilSettled()
+}
+
 // resumeFromOldDisks returns a shard that has overwritten the index of a lost commit before it learns of that.
 func resumeFromOldDisks(t *testing.T) (cluster *testCluster, lostCommits *protocol.AcknowledgedCommits) {
 	cluster, a, b, c := startTripleWithTokens(t)
@@ -92,4 +117,14 @@ func TestLeaderThatHasRestartedSinceAnAcknowledgedIndexStopsItsShard(t *testing.
 	cluster.waitUntilSettled()
 	cluster.findLeader(0).node.AddAcknowledgedCommits(lostCommits)
 	require.True(t, cluster.findLeader(0) == nil, "the second history still serves")
+}
+
+func TestNextLeaderDecidesAboutAnAcknowledgedEntryBeyondTheLog(t *testing.T) {
+	cluster, _, _, _ := startTripleWithTokens(t)
+	commits := cluster.getLastCommits()
+	commits.Entries[0].Index += 10
+	for _, s := range cluster.stores {
+		s.node.AddAcknowledgedCommits(commits)
+	}
+	cluster.requireWait(cluster.stores[0], errDiverged.Error())
 }

@@ -28,6 +28,7 @@ const (
 	coldStartNeedsMajority                    // too few controllers have answered
 	coldStartLacksRecords                     // too few of them have a record of the shard
 	coldStartHadMissingVoter                  // only disks without evidence can have the last writes
+	coldStartHadDivergence                    // release 0.6.0 has found two histories, perhaps falsely
 )
 
 // coldStartEvidence is what a replica knows apart from its peers' reports.
@@ -39,7 +40,7 @@ type coldStartEvidence struct {
 }
 
 // ConfirmDisk takes an operator's word that this process has not started from an earlier copy of its disk. Its replicas
-// then need answers from only a quorum. It overrules neither evidence that a disk is old nor a forced recovery.
+// then need answers from only a quorum. It overrules neither a corrupt log, nor evidence that a disk is old, nor a forced recovery.
 func (n *Node) ConfirmDisk() {
 	for _, g := range n.sortedGroups {
 		g.recovery.isDiskConfirmed = g.recovery.isFromDisk
@@ -93,6 +94,8 @@ func (r *recoveryState) evaluateColdStart(evidence coldStartEvidence) coldStartV
 		return coldStartAllowed
 	case records.AnswerCount < records.GetMajority(): // Despite a confirmation, since only their answers void the proofs of other copies.
 		return coldStartNeedsMajority
+	case r.hasUnprovenDivergence && !r.isDiskConfirmed:
+		return coldStartHadDivergence
 	case r.isDiskConfirmed || r.newest.intersectsEveryQuorum(hasEvidence) && !mayBeReplaced:
 		return coldStartAllowed
 	case evidence.areRecordsKept && !hasEnoughRecords:
@@ -127,6 +130,9 @@ func (g *group) explainColdStartWait() string {
 	case verdict == coldStartHadMissingVoter:
 		return fmt.Sprintf("%v had been missing before the other voters restarted, so only their disks have the last writes; %s",
 			records.Latest.MissingVoters, confirmationRemedy)
+	case verdict == coldStartHadDivergence:
+		return "release 0.6.0 stopped the replica with two histories, which it also reported after a mere pause of a leader; " +
+			`if no store has served from an earlier copy of its disk, run "roomd confirm-disks", and otherwise choose a history with force-recover --from`
 	case g.mayMissForcedRecovery(records):
 		return fmt.Sprintf("only %d of the %d controllers have answered with a record of the shard, and another may know of a forced recovery; "+
 			`start the others with their disks, or if force-recover has not run on an absent store, run "roomd confirm-disks --no-forced-recovery"`,

@@ -71,7 +71,7 @@ func (r *recoveryState) listStoresWithLoss(best bestLog) []protocol.NodeID {
 // explainLoss describes the verdict for an operator. It returns "" if that does not delay the recovery, or a voter that has not answered may have the entries.
 func (g *group) explainLoss() string {
 	r, knownCommit := &g.recovery, g.env.continuity.GetKnownCommit(g.shard)
-	if !r.newest.hasAllVoters(r.hasAnswered) && !r.isDiskConfirmed {
+	if !r.newest.hasAllVoters(r.hasAnswered) && !r.isLogConfirmed() {
 		return ""
 	}
 	best := g.findBestLog()

@@ -9,6 +9,10 @@ import (
 
 // An old disk that has served, as a sole voter or with another old one, leaves two histories of one generation, and each can have acknowledged writes that
 // the other lacks. Every replica that learns of this stops, and keeps its data until a forced recovery has chosen a history.
+//
+// That verdict is durable and spreads to every replica, so it needs proof: two committed prefixes that no log can have both of, or
+// an acknowledged entry that [group.verifyLeaderLog] misses. In release 0.6.0, a leader that was merely stale could reach it too.
+// Such a verdict therefore spreads only with a conflicting prefix, and on disk it only makes a cold start wait for an operator.
 
 var errDiverged = errors.New("the shard has two histories, because an old disk has served")
 
@@ -51,10 +55,17 @@ func (g *group) isOtherHistory(prefix committedPrefix) bool {
 	return prefix.conflictsWith(committedPrefix{g.log.getID(g.commit), g.getCommittedConfiguration()})
 }
 
-// detectDivergence stops the replica if report shows a second history. The log of a damaged replica shows nothing.
+// isVerdictProven reports whether a divergence that replica id has stored or reported can be relied on. No other leader can replace a sole voter.
+func isVerdictProven(hasProofFlag bool, id protocol.ReplicaID, c configuration) bool {
+	return hasProofFlag || c.isSoleVoter(id)
+}
+
+// detectDivergence stops the replica if report shows a second history. The log of a replica with other damage shows nothing.
 func (g *group) detectDivergence(report *protocol.ReplicaReport) {
 	prefix := committedPrefix{report.Commit, configuration{report.Configuration}}
-	if report.IsDiverged && g.configuration.hasSameGeneration(prefix.configuration) || !report.IsDamaged && g.isOtherHistory(prefix) {
+	hasProvenVerdict := report.IsDiverged && isVerdictProven(report.IsDivergenceProven, report.Replica, prefix.configuration)
+	hasIntactLog := !report.IsDamaged || report.IsDiverged
+	if hasProvenVerdict && g.configuration.hasSameGeneration(prefix.configuration) || hasIntactLog && g.isOtherHistory(prefix) {
 		g.markDamaged(errDiverged)
 	}
 }

@@ -96,6 +96,18 @@ func TestPreparedRecoveryWithoutADecisionNeverTakesEffect(t *testing.T) {
 	require.Equal(t, cluster.history[0], source.machine.values[0])
 }
 
+func TestReplicaFromASnapshotResumesAfterACanceledRecovery(t *testing.T) {
+	cluster, lost, crashed, source := startTripleWithTokens(t)
+	source.restartWithDisk(newTestDisk())
+	cluster.waitUntilSettled()
+	cluster.world.RunFor(time.Second)
+	lost.powerOff()
+	crashed.kill()
+	source.abandonRecovery()
+	crashed.start()
+	cluster.commitValues(0, 1)
+}
+
 func TestCrashAfterACheckpointKeepsTheLogOfAStagedReplica(t *testing.T) {
 	cluster, source := startStaleSource(t)
 	lastIndex := source.getStatus(0).LastIndex

@@ -71,10 +71,10 @@ type loader struct {
 type replay struct {
 	*group
 	hasRecords bool
-	// lastKind, hasDiverged and gapCount are as of the replica's last record.
-	lastKind    recordKind
-	hasDiverged bool
-	gapCount    int
+	// lastKind, findings and gapCount are as of the replica's last record.
+	lastKind recordKind
+	findings recordFindings
+	gapCount int
 	// isDisconnected says that the last record does not continue the loaded entries.
 	isDisconnected bool
 	// isSuperseded says that the recorded log conflicts with the applied position. The
@@ -102,7 +102,7 @@ func (l *loader) OnRecord(data []byte) error {
 	if decoded.replica >= r.id {
 		r.id, r.hardState, r.lastKind, r.gapCount = decoded.replica, decoded.hardState, decoded.kind, l.gapCount
 		r.hasRecords = true
-		r.hasDiverged = decoded.isDiverged
+		r.findings = decoded.recordFindings
 		r.recovery.lostLog = decoded.lostLog
 		if r.id == r.durable.id {
 			r.loadEntries(decoded.previous, decoded.entries)
@@ -141,7 +141,7 @@ func (l *loader) finishReplay(r *replay) {
 	l.node.disk.countLogBytes(r.log.size)
 
 	// A gap after the last record may hide later ones. That is a rollback, which
-	// recovery makes safe, unless there is no other voter to ask.
+	// the other voters' answers make safe, unless there is no other voter to ask.
 	isUnverifiable := r.gapCount < l.gapCount && r.configuration.isSoleVoter(r.id)
 	isNewLoss := r.lastKind != recordDropped && r.detectLostEntries()
 	switch {
@@ -151,16 +151,18 @@ func (l *loader) finishReplay(r *replay) {
 		l.node.dropGroup(r.group)
 	case r.id != r.durable.id || r.id == 0:
 		r.markDamaged(errStateLost)
-	case r.hasDiverged:
+	case r.findings.isDiverged && isVerdictProven(r.findings.isDivergenceProven, r.id, r.getConfigurationAt(r.log.getLastIndex())):
 		r.markDamaged(errDiverged)
-	case r.lastKind == recordDamaged:
+	case r.lastKind == recordDamaged && !r.findings.isDiverged:
 		r.markDamaged(errDamagedEarlier)
 	case r.isDisconnected || r.commit > r.log.getLastIndex() || isUnverifiable || !l.hasRecords:
 		r.markDamaged(errLogLost)
 	default:
 		r.recovery.isFromDisk = true
+		r.recovery.hasUnprovenDivergence = r.findings.isDiverged
+		r.recovery.mayLackRecords = r.findings.mayLackRecords || l.mayLackRecords(r)
 		r.startRecovery()
-		if isNewLoss { // A reboot must not hide it.
+		if isNewLoss || l.mayLackRecords(r) { // A reboot must not hide it.
 			r.persistState(func() {})
 		}
 	}

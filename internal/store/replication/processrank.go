@@ -98,7 +98,9 @@ func (g *group) repeatRecovery() {
 		g.recovery.hasProof, g.recovery.fenceTerm = false, 0
 	default:
 		g.env.continuity.DiscardEvidence(g.shard)
+		mayLackRecords := g.getFindings().mayLackRecords
 		g.recovery = newRecoveryState()
+		g.recovery.mayLackRecords = mayLackRecords
 		g.recovery.isFromDisk, g.recovery.newest, g.recovery.lostLog = true, previous.newest, previous.lostLog
 		g.initializeRecovery()
 		if g.phase == phaseRunning {

@@ -76,10 +76,37 @@ type record struct {
 	entries  []protocol.LogEntry
 	// lineage is set in a startup record, unless release 0.2.0 or an earlier one wrote it.
 	lineage uint64
-	// lostLog and isDiverged are as in [protocol.ReplicaReport]. They are omitted if isShort is set.
-	lostLog    protocol.LogExtent
-	isDiverged bool
-	isShort    bool
+	// recordFindings is omitted if it is zero.
+	recordFindings
+}
+
+// recordFindings is what a replica has found out about its disk, and must not forget in a restart.
+// Release 0.6.0 ignores the last two fields, and drops them from the records that it writes.
+type recordFindings struct {
+	// These are as in [protocol.ReplicaReport].
+	lostLog                        protocol.LogExtent
+	isDiverged, isDivergenceProven bool
+	// mayLackRecords is as in [recoveryState].
+	mayLackRecords bool
+}
+
+func (f *recordFindings) VisitFields(c *wire.Codec) {
+	f.lostLog.VisitFields(c)
+	wire.Bool(c, &f.isDiverged)
+	if c.HasMoreIf(f.isDivergenceProven || f.mayLackRecords) {
+		wire.Bool(c, &f.isDivergenceProven)
+		wire.Bool(c, &f.mayLackRecords)
+	}
+}
+
+func (g *group) getFindings() recordFindings {
+	r := &g.recovery
+	return recordFindings{
+		lostLog:            g.getLostLog(),
+		isDiverged:         g.isDiverged() || r.hasUnprovenDivergence && !r.isComplete && g.damage == nil,
+		isDivergenceProven: g.isDiverged(),
+		mayLackRecords:     r.mayLackRecords && (!r.isComplete || !g.isLogVerified()),
+	}
 }
 
 func (r *record) VisitFields(c *wire.Codec) {
@@ -95,9 +122,8 @@ func (r *record) VisitFields(c *wire.Codec) {
 	if r.kind == recordStartup && c.HasMore() {
 		wire.Fixed64(c, &r.lineage)
 	}
-	if r.kind != recordStartup && !r.isShort && c.HasMore() {
-		r.lostLog.VisitFields(c)
-		wire.Bool(c, &r.isDiverged)
+	if r.kind != recordStartup && c.HasMoreIf(r.recordFindings != recordFindings{}) {
+		r.recordFindings.VisitFields(c)
 	}
 }
 
@@ -119,9 +145,8 @@ func (g *group) appendRecord(after uint64) int {
 	*r = record{
 		shard: g.shard, replica: g.id, hardState: g.hardState,
 		previous: g.log.getID(after), entries: g.env.encoder.encodeEntries(g.log.getSuffix(after)),
-		lostLog: g.getLostLog(), isDiverged: g.isDiverged(),
+		recordFindings: g.getFindings(),
 	}
-	r.isShort = r.lostLog == protocol.LogExtent{} && !r.isDiverged
 	switch {
 	case g.phase == phaseDamaged, g.phase == phaseStaged && g.damage != nil:
 		r.kind = recordDamaged

@@ -17,6 +17,12 @@ func (g *group) startRecovery() {
 	g.advanceRecovery()
 }
 
+// skipRecovery is for a replica whose ID no process has used before, so that it can have forgotten nothing.
+func (g *group) skipRecovery() {
+	g.initializeRecovery()
+	g.recovery.isComplete = true
+}
+
 func (g *group) initializeRecovery() {
 	g.recovery.shard, g.recovery.startedAt = g.shard, g.env.now
 	g.recovery.self, g.recovery.initial = protocol.Replica{ID: g.id, Node: g.env.id}, g.getCommittedConfiguration()

@@ -31,6 +31,10 @@ type recoveryState struct {
 	lastSender protocol.NodeID
 	// lostLog is a longer log that the replica is known to have had, or zero.
 	lostLog protocol.LogExtent
+	// mayLackRecords says that the log was corrupt after the replica's last readable record. No confirmation can vouch for it.
+	mayLackRecords bool
+	// hasUnprovenDivergence says that release 0.6.0 had stopped the replica with [errDiverged].
+	hasUnprovenDivergence bool
 	// isOnOldDisk is the result of [group.detectOldDisk]. It stays set after the forced recovery of another shard.
 	isOnOldDisk bool
 	// reportedVersion is that of the last configuration that [Node.reportGrowth] has examined.
@@ -78,13 +82,17 @@ func (r *recoveryState) chooseStep(now tick) recoveryStep {
 		return stepStartWithProof
 	case r.newest.hasAllVoters(r.hasAnswered), r.fenceTerm != 0 && r.intersectsEveryQuorum():
 		return stepStartWithReports
-	case hasTimedOut && r.isDiskConfirmed && r.newest.hasQuorum(r.hasAnswered):
+	case hasTimedOut && r.isLogConfirmed() && r.newest.hasQuorum(r.hasAnswered):
 		return stepStartWithReports // They limit the replica's votes, in case the operator was wrong.
 	case hasTimedOut && !r.isComplete && r.intersectsEveryQuorum():
 		return stepFence
 	}
 	return stepWait
 }
+
+// isLogConfirmed reports whether an operator's word shows that the replica has forgotten nothing, and so replaces the answers of absent voters.
+// The operator knows only that the disk is not an earlier copy.
+func (r *recoveryState) isLogConfirmed() bool { return r.isDiskConfirmed && !r.mayLackRecords }
 
 func (r *recoveryState) isRestartedSoleVoter() bool {
 	return r.isFromDisk && r.newest.isSoleVoter(r.self.ID)

@@ -99,7 +99,8 @@ func (n *Node) buildReport(query protocol.ReplicaQuery) *protocol.ReplicaReport 
 		IsDiverged:    g.isDiverged(),
 		IsLeaderless:  !g.election.hasLeader(),
 
-		HasDiskEvidence: g.recovery.isDiskConfirmed || n.continuity.HasContinuousLog(g.shard, g.id),
+		IsDivergenceProven: g.isDiverged(),
+		HasDiskEvidence:    g.recovery.isDiskConfirmed || n.continuity.HasContinuousLog(g.shard, g.id),
 	}
 }
 

@@ -23,7 +23,7 @@ func (g *group) isSilent(member protocol.Replica) bool {
 // The replica's own log then has all that it acknowledged. The commit remains, as evidence that the operator was wrong.
 func (g *group) discardTailsOfSilentPeers() {
 	r := &g.recovery
-	if !r.isDiskConfirmed {
+	if !r.isLogConfirmed() {
 		return
 	}
 	for _, member := range r.newest.Replicas {
@@ -56,8 +56,16 @@ func (g *group) explainSilentLog() string {
 	}
 	cause := fmt.Sprintf("no answer from %v, whose log has index %d of term %d; start those stores with their disks",
 		stores, r.minLogEnd.Index, r.minLogEnd.Term)
-	if r.isDiskConfirmed {
-		return cause
+	return cause + r.explainAlternative()
+}
+
+// explainAlternative continues the advice to start the absent stores.
+func (r *recoveryState) explainAlternative() string {
+	switch {
+	case r.mayLackRecords:
+		return ", because the log of this store is corrupt or incomplete, and may lack acknowledged writes; if they are lost, only force-recover helps"
+	case r.isDiskConfirmed:
+		return ""
 	}
-	return cause + ", or " + confirmationRemedy
+	return ", or " + confirmationRemedy
 }

@@ -184,6 +184,7 @@ func (r *snapshotReceiver) installSnapshot(finishOperation func()) {
 			g.setDurablePosition(r.position)
 		} else {
 			g = n.addGroup(r.shard, r.position)
+			g.skipRecovery()
 		}
 		g.startRaft()
 		n.disk.countLogBytes(g.appendRecord(g.applied.Index))

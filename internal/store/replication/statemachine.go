@@ -29,6 +29,7 @@ type StateMachine interface {
 	GetLeadership(shard protocol.ShardID) protocol.LeadershipPrefix
 
 	// HasDiverged reports whether the applied entries of shard are known to lack one that leadership identifies.
+	// A state that merely lags lacks it too, so the caller must rule that out.
 	HasDiverged(shard protocol.ShardID, leadership protocol.LeadershipPrefix) bool
 
 	// OnLeadershipChange reports that this node leads shard and has applied every

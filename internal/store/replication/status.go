@@ -61,6 +61,9 @@ func (n *Node) CheckReady() error {
 			return fmt.Errorf("shard %d: the voters are still changing", shard)
 		case !g.isLogVerified():
 			return fmt.Errorf("shard %d: the replica is catching up", shard)
+		case n.hasCorruptState && g.configuration.hasQuorum(func(r protocol.Replica) bool { return r.ID != g.id }):
+			// Its next entry can end the replica. A shard with fewer than three voters tolerates no stop anyway.
+			return fmt.Errorf("shard %d: the store has a corrupt database, and waits until the other replicas can restore it", shard)
 		}
 	}
 	return nil
@@ -154,10 +157,14 @@ func (g *group) explainRecovery() string {
 	cause := cmp.Or(g.explainSoleVoterWait(), g.explainLoss(), g.explainSilentLog())
 	switch {
 	case cause != "":
-	case r.newest.hasAllVoters(r.hasAnswered) || r.isDiskConfirmed:
+	case r.newest.hasAllVoters(r.hasAnswered) || r.isLogConfirmed():
 		cause = cmp.Or(g.explainColdStartWait(), r.explainWait())
 	case r.isFromDisk && (!r.isComplete || g.isRequiredLogAbsent()) && r.newest.hasQuorum(r.hasAnswered):
-		cause = r.explainWait() + "; " + cmp.Or(g.explainColdStartWait(), "start those stores with their disks, or "+confirmationRemedy)
+		remedy := "start those stores with their disks" + r.explainAlternative()
+		if !r.mayLackRecords {
+			remedy = cmp.Or(g.explainColdStartWait(), remedy)
+		}
+		cause = r.explainWait() + "; " + remedy
 	default:
 		cause = r.explainWait()
 	}
