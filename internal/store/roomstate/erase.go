@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -101,19 +103,28 @@ func (m *Machine) eraseSpans(spans []span, done func(error)) {
 // the keys of a shard that was dropped or replaced, which no compaction of that shard reaches.
 //
 // A compaction can move a table to the last level unchanged, and its deletions then keep the names of their keys.
-// Only a rewrite within that level drops those, so the spans are compacted twice.
+// Only a rewrite within that level drops those, so the spans are compacted twice. The second compaction omits the
+// checkpoints that were written during the first: they have nothing to erase, and their bounds span all rooms.
 func (d *database) rewriteTables(spans []span) error {
+	levels, err := d.pebble.SSTables()
+	if err != nil {
+		return err
+	}
+	var lastSequenceNumber pebble.SeqNum
+	for _, table := range slices.Concat(levels...) {
+		lastSequenceNumber = max(lastSequenceNumber, table.LargestSeqNum)
+	}
 	if err := d.compactSpans(spans); err != nil {
 		return err
 	}
-	levels, err := d.pebble.SSTables()
-	if err != nil {
+	if levels, err = d.pebble.SSTables(); err != nil {
 		return err
 	}
 	var tableSpans []span
 	for _, table := range slices.Concat(levels...) {
 		bounds := span{table.Smallest.UserKey, slices.Concat(table.Largest.UserKey, []byte{0})}
-		if !table.Virtual && !slices.ContainsFunc(spans, bounds.overlapsSpan) {
+		mayHaveErasedKeys := table.SmallestSeqNum <= lastSequenceNumber && slices.ContainsFunc(spans, bounds.overlapsSpan)
+		if !table.Virtual && !mayHaveErasedKeys {
 			continue
 		}
 		// A table is rewritten only if a newer one overlaps it.
