@@ -22,6 +22,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/controller/admin"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
 	"github.com/mabrook-studio/roomd/internal/store/storeclient"
 )
 
@@ -142,6 +143,10 @@ func (c *Client) adoptStatus(status *admin.Status) {
 	if connected := c.status.Load(); connected != nil && connected.Cluster != status.Cluster {
 		return
 	}
+	// A store that only asks to join has no replica. It can have a member's ID, as one of a replaced cluster does.
+	status.Nodes = slicesx.Filter(status.Nodes, func(node admin.NodeStatus) bool {
+		return node.Role != protocol.RoleStore || node.State != admin.NodeJoining
+	})
 	reading := readLocalClocks()
 	reading.clusterTime = status.Time
 	c.statusReading.Store(&reading)

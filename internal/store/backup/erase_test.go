@@ -111,3 +111,18 @@ func TestErasureCountsEachProcessOfACopiedBackupDirectory(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, BackupCounts{ErasedCount: 1, StoppedCount: 1}, counts)
 }
+
+func TestErasureKeepsWaitingForABackupWhileNoStoreAnswers(t *testing.T) {
+	replies := []protocol.Message{
+		&protocol.EraseReply{Backups: []protocol.BackupState{{NextErasure: 5}}},
+		&protocol.EraseReply{Error: "the store is starting"},
+		&protocol.EraseReply{Backups: []protocol.BackupState{{NextErasure: 6}}},
+	}
+	client := connectToReplyFunc(t, func(protocol.Message) (reply protocol.Message) {
+		reply, replies = replies[0], replies[1:]
+		return reply
+	})
+	counts, err := client.awaitBackups(t.Context(), 5, func(string) {})
+	require.NoError(t, err)
+	require.Equal(t, BackupCounts{ErasedCount: 1}, counts)
+}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -25,7 +27,14 @@ func (c *Client) awaitBackups(ctx context.Context, number protocol.Epoch, onWait
 	for {
 		var counts BackupCounts
 		var pendingCount int
-		for _, backup := range c.listBackups(ctx) {
+		var backups map[backupProcess]protocol.BackupState
+		if err := c.retryStep(ctx, func(step context.Context) (err error) {
+			backups, err = c.listBackups(step)
+			return err
+		}); err != nil {
+			return counts, fmt.Errorf("a continuous backup may still have the data: %w", err)
+		}
+		for _, backup := range backups {
 			switch {
 			case backup.NextErasure > number:
 				counts.ErasedCount++
@@ -49,21 +58,19 @@ func (c *Client) awaitBackups(ctx context.Context, number protocol.Epoch, onWait
 
 type backupProcess struct{ reader, process uint64 }
 
-// listBackups combines the answers of all stores. It ignores a silent store, for which the erasure fails in any case.
-func (c *Client) listBackups(ctx context.Context) map[backupProcess]protocol.BackupState {
-	ctx, cancel := c.withTimeout(ctx)
-	defer cancel()
+// listBackups combines the answers of all stores. It fails if one is silent, because that may be the only one to list a backup.
+func (c *Client) listBackups(ctx context.Context) (map[backupProcess]protocol.BackupState, error) {
 	backups := map[backupProcess]protocol.BackupState{}
 	var mutex sync.Mutex
-	var requests sync.WaitGroup
+	var requests errgroup.Group
 	for _, node := range c.status.Load().Nodes {
 		if node.Role != protocol.RoleStore {
 			continue
 		}
-		requests.Go(func() {
+		requests.Go(func() error {
 			reply, _, err := c.sendEraseRequest(ctx, node, &protocol.EraseRequest{Step: protocol.EraseListBackups})
 			if err != nil {
-				return
+				return fmt.Errorf("store %s does not list its backups: %w", node.ID, err)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -73,8 +80,8 @@ func (c *Client) listBackups(ctx context.Context) map[backupProcess]protocol.Bac
 					backups[key] = backup
 				}
 			}
+			return nil
 		})
 	}
-	requests.Wait()
-	return backups
+	return backups, requests.Wait()
 }
