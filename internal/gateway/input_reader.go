@@ -237,6 +237,7 @@ func (s *socket) handleMessage(message websocket.Message, accepted acceptance) {
 	switch message.Opcode {
 	case websocket.OpText, websocket.OpBinary:
 		s.releaseReservation()
+		message.Payload = s.token.redactMessage(message)
 		if isBinary := message.Opcode == websocket.OpBinary; s.session != nil {
 			s.handleEnvelope(message.Payload, message.Tail, isBinary, accepted)
 		} else if isBinary && !s.tryRefreshProvider(message.Payload, accepted) || !isBinary && !s.tryAutoResponse(message.Payload) {

@@ -29,7 +29,7 @@ func TestMessageWithAnInvalidNameReachesNoOtherDocument(t *testing.T) {
 				client.sendProviderMessage(name, hocuspocus.TypeToken, "")
 				c.RunFor(100 * time.Millisecond)
 				for index := earlierCount; index < documentCount; index++ {
-					client.sendProviderMessage(fmt.Sprint(index), hocuspocus.TypeToken, "")
+					client.sendHandshake(fmt.Sprint(index), "")
 					client.sendProviderMessage(name, syncUpdate, "foreign edit")
 				}
 				c.RunFor(5 * time.Second)
@@ -37,7 +37,7 @@ func TestMessageWithAnInvalidNameReachesNoOtherDocument(t *testing.T) {
 					client.sendProviderMessage(fmt.Sprint(index), syncUpdate, "edit")
 					c.RunFor(time.Second)
 					expected := []string{encodeProviderMessage(fmt.Sprint(index), syncUpdate, "edit")}
-					assert.Equal(t, expected, c.findAttachment(index).describeEvents()[2:])
+					assert.Equal(t, expected, c.findAttachment(index).describeEvents()[handshakeEventCount:])
 				}
 
 				client.Close(protocol.CloseNormal, "")
@@ -55,5 +55,15 @@ func TestConnectionWithOnlyAnInvalidNameIsRefused(t *testing.T) {
 		client.sendProviderMessage(name, syncStep1, "")
 		c.RunFor(2 * time.Second)
 		c.expectClose(client, protocol.ClosePolicyViolation, "expected the room's ID")
+	}
+}
+
+func TestProviderWithAnInvalidNameGetsACloseNotice(t *testing.T) {
+	for _, name := range invalidNames[:2] {
+		c := startDocumentCluster(t, Config{})
+		client := c.openDocuments(1, false)
+		client.sendHandshake(name, "")
+		c.RunFor(time.Second)
+		assert.Equal(t, []string{encodeProviderMessage(name, closeNotice, "1008: a document's name must have 1 to 1024 bytes")}, client.messages)
 	}
 }

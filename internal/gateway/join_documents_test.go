@@ -20,7 +20,9 @@ import (
 
 const (
 	syncStep1   hocuspocus.Type = "\x00\x00"
+	syncStep2   hocuspocus.Type = "\x00\x01"
 	syncUpdate  hocuspocus.Type = "\x00\x02"
+	stateless   hocuspocus.Type = "\x05"
 	closeNotice hocuspocus.Type = "\x07"
 )
 
@@ -40,7 +42,7 @@ func startDocumentCluster(t testing.TB, config Config) documentCluster {
 	settings := protocol.TypeSettings{AcceptsTokenMessage: true, AcceptsIDMessage: true, HandlesTokens: true, SpeaksHocuspocus: true}
 	host.RoomTypes = []protocol.RoomType{{Name: "document", Settings: settings.Encode()}}
 	view := *c.controller.View().View
-	view.Version, view.Format = view.Version+1, protocol.Format6
+	view.Version, view.Format = view.Version+1, protocol.LatestFormat
 	c.controller.SetView(&view)
 	c.controller.AddMember(host.Member)
 	c.RunFor(settleTime)
@@ -54,6 +56,15 @@ func (c *client) sendProviderMessage(name string, messageType hocuspocus.Type, f
 	c.Send(hocuspocus.EncodeMessage(name, messageType, fields...), true)
 }
 
+// sendHandshake sends the first two messages of a provider of version 4.
+func (c *client) sendHandshake(name, token string) {
+	c.sendProviderMessage(name, hocuspocus.TypeToken, token, "4.11.0")
+	c.sendProviderMessage(name, syncStep1, "")
+}
+
+// handshakeEventCount counts a document's open, and the messages of sendHandshake.
+const handshakeEventCount = 3
+
 func encodeProviderMessage(name string, messageType hocuspocus.Type, fields ...string) string {
 	return string(hocuspocus.EncodeMessage(name, messageType, fields...))
 }
@@ -66,7 +77,7 @@ func (c documentCluster) openDocuments(count int, offersCompression bool) *clien
 	c.conns = append(c.conns, result.Conn())
 	c.RunFor(settleTime)
 	for index := range count {
-		result.sendProviderMessage(fmt.Sprint(index), hocuspocus.TypeToken, "")
+		result.sendHandshake(fmt.Sprint(index), "")
 	}
 	c.RunFor(2 * time.Second)
 	return result
@@ -109,7 +120,7 @@ func TestEachDocumentGetsItsOwnMessagesInOrder(t *testing.T) {
 		}
 		c.RunFor(5 * time.Second)
 		for index, messages := range expected {
-			assert.True(t, slices.Equal(messages, c.findAttachment(index).describeEvents()[2:]), "document %d", index)
+			assert.True(t, slices.Equal(messages, c.findAttachment(index).describeEvents()[handshakeEventCount:]), "document %d", index)
 		}
 		c.RunFor(3 * time.Minute) // Each document needs the pongs.
 		client.Close(protocol.CloseNormal, "done")
@@ -143,11 +154,10 @@ func TestClosedDocumentLeavesTheConnectionOpen(t *testing.T) {
 	c.RunFor(time.Second)
 	assert.ElementsMatch(t, []string{encodeProviderMessage("0", closeNotice, "4410: reason"), encodeProviderMessage("1", closeNotice, "1013: reason")}, client.messages)
 	client.sendProviderMessage("0", syncUpdate, "discarded")
-	client.sendProviderMessage("1", hocuspocus.TypeToken, "")
-	client.sendProviderMessage("1", syncStep1, "")
+	client.sendHandshake("1", "")
 	c.RunFor(time.Minute)
 	require.False(t, client.isClosed())
-	assert.Len(t, c.findAttachment(0).events, 2)
+	assert.Len(t, c.findAttachment(0).events, handshakeEventCount)
 	assert.Contains(t, c.findAttachment(1).describeEvents(), encodeProviderMessage("1", syncStep1, ""))
 
 	client.Close(protocol.CloseNormal, "")
@@ -174,23 +184,23 @@ func TestOnlyDocumentClosesItsConnection(t *testing.T) {
 func TestRefusalOfTheFirstDocumentWaitsForASecond(t *testing.T) {
 	c := startDocumentCluster(t, Config{})
 	client := c.openSocket("document")
-	client.sendProviderMessage("0", hocuspocus.TypeToken, "invalid")
+	client.sendHandshake("0", "invalid")
 	c.RunFor(500 * time.Millisecond)
-	client.sendProviderMessage("1", hocuspocus.TypeToken, "")
+	client.sendHandshake("1", "")
 	c.RunFor(time.Minute)
 	assert.False(t, client.isClosed())
 	assert.Len(t, client.messages, 2, "a denial and a close")
-	assert.Len(t, c.findAttachment(1).events, 2)
+	assert.Len(t, c.findAttachment(1).events, handshakeEventCount)
 }
 
 func TestSlowRoomDoesNotStallTheOtherDocuments(t *testing.T) {
 	for slowIndex := range 4 {
 		c := startDocumentCluster(t, Config{})
 		client := c.openSocket("document")
-		client.sendProviderMessage("4", hocuspocus.TypeToken, "")
+		client.sendHandshake("4", "")
 		c.RunFor(time.Second)
 		c.documentHost.isHolding = true // The second document's open stays pending.
-		client.sendProviderMessage(fmt.Sprint(slowIndex), hocuspocus.TypeToken, "")
+		client.sendHandshake(fmt.Sprint(slowIndex), "")
 		sendUpdates := func(count int, text string) {
 			for range count {
 				client.sendProviderMessage(fmt.Sprint(slowIndex), syncUpdate, strings.Repeat("x", 100_000))
@@ -228,7 +238,7 @@ func TestConnectionThatIsNotReadEnds(t *testing.T) {
 	a := c.findAttachment(0)
 	a.sendOutputs(newSend(a.getSocket(0), strings.Repeat("x", 120_000)))
 	c.RunFor(time.Second)
-	client.sendProviderMessage("refused", hocuspocus.TypeToken, "invalid")
+	client.sendHandshake("refused", "invalid")
 	c.RunFor(3 * time.Minute)
 	assert.Zero(t, c.gateway.connectionCount.Load())
 	client.Conn().SetReadPaused(false)

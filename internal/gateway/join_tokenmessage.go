@@ -30,12 +30,17 @@ type tokenSearch struct {
 	hasMessage   bool
 	// providerAddress starts each message, if the client is a Hocuspocus provider.
 	providerAddress string
+	// token is empty unless the search has found one.
+	token string
 }
 
+// needsTokenSearch is also true for an authorized document whose name was in a message, because its provider's token replaces that of the URL.
+// Any other socket with a valid request may wait for its room to send first.
 func (c *httpConn) needsTokenSearch(authorizationError error) bool {
 	isAnonymous := authorizationError == nil && len(c.forwarded.Claims) == 0
 	isRefused := authorizationError != nil && !errors.Is(authorizationError, auth.ErrUnavailable)
-	return (isAnonymous || isRefused) && c.canSendToken() && c.settings.AcceptsTokenMessage && c.tokenSearch == nil && !c.worker.isDraining
+	isDocument := authorizationError == nil && c.decoder != nil && c.settings.SpeaksHocuspocus
+	return (isAnonymous || isRefused || isDocument) && c.canSendToken() && c.settings.AcceptsTokenMessage && c.tokenSearch == nil && !c.worker.isDraining
 }
 
 // canSendToken is false for a session, which may send no data before its welcome.
@@ -173,6 +178,7 @@ func (c *httpConn) endTokenSearch(token string) {
 		c.admitRequest(c.tokenSearch.requestError)
 		return
 	}
+	c.tokenSearch.token = token
 	field := protocol.HeaderField{Name: "Authorization", Value: "Bearer " + token}
 	c.request.Header.Set(field.Name, field.Value)
 	c.forwarded.Header = append(c.forwarded.Header, field)

@@ -53,7 +53,7 @@ func TestTokenInMessageOpensSocket(t *testing.T) {
 	message := `{"token":"` + signToken(t, tokenRoom) + `"}`
 	c.openAndSend(tokenRoom, "early", message, "late")
 	c.openAndSend(tokenRoom + "?token=" + signToken(t, tokenRoom))
-	assert.Equal(t, []string{"open", "early", message, "late", "open"}, host.getLastAttachment().describeEvents())
+	assert.Equal(t, []string{"open", "early", `{"token":""}`, "late", "open"}, host.getLastAttachment().describeEvents())
 	assert.Equal(t, "ada", host.getLastAttachment().events[0].Request.Subject)
 
 	c.expectClose(c.openAndSend(tokenRoom, message), protocol.CloseTryAgainLater, refuseRoomFull.reason)
@@ -105,7 +105,7 @@ func TestIDInMessageSelectsTheRoomThatTheTokenMustGrant(t *testing.T) {
 	c.openAndSend("document", "\x01a"+token)
 	c.openAndSend("document/", "\x01a", token)
 	c.openAndSend("document?token="+token[1:], "\x03a\x00b")
-	assert.Equal(t, []string{"open", "\x01a" + token, "open", "\x01a", token, "open", "\x03a\x00b"}, host.getLastAttachment().describeEvents())
+	assert.Equal(t, []string{"open", "\x01a ", "open", "\x01a", " ", "open", "\x03a\x00b"}, host.getLastAttachment().describeEvents())
 }
 
 func TestControlFramesCanPrecedeTheIDMessage(t *testing.T) {

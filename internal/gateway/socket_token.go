@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"path"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/env"
@@ -65,9 +64,10 @@ type tokenState struct {
 	channel    tokenChannel
 	// isAskable says that the client has a source of tokens. A provider with the token in its URL may have none.
 	isAskable bool
-	// hasSentToken says that a provider has sent the token message of its handshake.
-	hasSentToken bool
-	// lacksNewerToken says that the client's last token has not extended its access.
+	provider  providerTokens
+	// unredactedToken has admitted the socket, and is in a message that the socket has yet to read.
+	unredactedToken string
+	// lacksNewerToken says that the client has answered the last request with a token that has not extended its access.
 	lacksNewerToken bool
 }
 
@@ -80,10 +80,12 @@ func (c *httpConn) applyToken(s *socket) {
 	case request.CanRefreshToken && request.TokenLifetime != 0:
 		state.channel, state.isAskable = channelSession, true
 	case s.session == nil && c.settings.SpeaksHocuspocus:
-		state.channel, state.address = channelUndetected, path.Base(string(c.room)+"/"+request.Path)
-		state.isAskable = c.tokenSearch != nil && c.tokenSearch.providerAddress != ""
+		c.prepareProviderTokens(&state)
 	}
-	if state.channel == channelNone && (!w.config.CloseExpiredSockets || request.TokenLifetime == 0) {
+	if c.tokenSearch != nil && len(request.Claims) > 0 { // A gateway without a key leaves tokens to the application.
+		state.unredactedToken = c.tokenSearch.token
+	}
+	if state.channel == channelNone && state.unredactedToken == "" && (!w.config.CloseExpiredSockets || request.TokenLifetime == 0) {
 		return
 	}
 	if state.channel != channelNone && c.settings.HandlesTokens {
@@ -137,6 +139,7 @@ func (s *socket) checkToken() {
 }
 
 func (s *socket) requestToken() {
+	s.token.lacksNewerToken = false
 	switch t := s.token; {
 	case s.isOpenPending():
 	case t.channel == channelSession:
@@ -148,39 +151,11 @@ func (s *socket) requestToken() {
 
 func (s *socket) canRefreshSession() bool { return s.token != nil && s.token.channel == channelSession }
 
-// tryRefreshProvider reports whether a plain socket's binary message is a new token, which it then handles.
-func (s *socket) tryRefreshProvider(payload []byte, accepted acceptance) bool {
-	t := s.token
-	if t == nil || t.channel < channelUndetected {
-		return false
-	}
-	address, body := hocuspocus.CutField(payload)
-	if t.channel == channelUndetected {
-		if len(address) > hocuspocus.MaxAddressSize || hocuspocus.ParseName(string(address)) != t.address {
-			if t.channel, t.record, t.address = channelNone, nil, ""; t.timer == nil {
-				s.token = nil
-			}
-			return false
-		}
-		t.channel, t.address = channelHocuspocus, string(address)
-	}
-	token, isToken := hocuspocus.ParseToken(body)
-	if !isToken || string(address) != t.address {
-		return false
-	}
-	// The room answers the token of the handshake, and an empty one, with the access that the socket has.
-	isRefresh := t.hasSentToken && token != ""
-	if t.hasSentToken = true; isRefresh {
-		s.verifyToken(token, accepted)
-	}
-	return isRefresh
-}
-
 // verifyToken holds the socket's later input until the result.
 func (s *socket) verifyToken(token string, accepted acceptance) {
 	w, room := s.stream.worker, s.stream.room
 	s.rateDebtUntil = s.rateDebtUntil.Add(tokenRateCost)
-	if len(token) > httpwire.MaxHeadSize {
+	if s.token.channel == channelSession && len(token) > httpwire.MaxHeadSize { // A provider's first token has no such limit either.
 		s.refuseToken(fmt.Errorf("the token has %d bytes, above the limit of %d", len(token), httpwire.MaxHeadSize))
 		return
 	}
@@ -227,13 +202,16 @@ func (s *socket) rebuildRequest(token string) (*http.Request, *protocol.Request)
 
 func (s *socket) completeRefresh(request *protocol.Request, err error, accepted acceptance) {
 	t := s.token
+	if err == nil && (request.Subject != t.subject || request.TokenLifetime == 0 && t.timer != nil) {
+		err = errOtherSubject
+	}
 	switch {
 	case errors.Is(err, auth.ErrUnavailable): // The next frames must not have the access of the previous token.
 		s.beginClose(refuseKeyUnavailable)
+	case err != nil && t.mayHaveQueuedToken():
+		s.beginClose(closeQueuedToken)
 	case err != nil:
 		s.refuseToken(err)
-	case request.Subject != t.subject || request.TokenLifetime == 0 && t.timer != nil:
-		s.refuseToken(errOtherSubject)
 	default:
 		t.isAskable = true
 		t.lacksNewerToken = s.stream.worker.loop.Now().Add(request.TokenLifetime) < t.expiryTime.Add(time.Second)
@@ -241,6 +219,9 @@ func (s *socket) completeRefresh(request *protocol.Request, err error, accepted 
 		if t.record != nil || request.ClaimsDigest != t.claimsDigest { // Otherwise the room need not wake.
 			t.claimsDigest = request.ClaimsDigest
 			s.appendFrameEvent(protocol.Event{IsVolatile: true, Binary: true, Request: request}, accepted)
+		}
+		if t.provider.handshake == tokenInVerification {
+			s.forwardHandshakeToken(accepted)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/gateway/auth"
 	"github.com/mabrook-studio/roomd/internal/gateway/hocuspocus"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/subprotocol"
@@ -98,16 +99,23 @@ func TestInvalidNewTokenClosesBeforeLaterFrames(t *testing.T) {
 func TestExpiryEndsOnlyItsOwnDocument(t *testing.T) {
 	c := startDocumentCluster(t, Config{})
 	client := c.openSocket("document?color=red")
-	client.sendProviderMessage("0", hocuspocus.TypeToken, signClaims(t, nil))
-	client.sendProviderMessage("1", hocuspocus.TypeToken, signClaims(t, nil))
+	client.sendHandshake("0", signClaims(t, nil))
+	client.sendHandshake("1", signClaims(t, nil))
 	c.RunFor(9*time.Minute + 10*time.Second)
 	require.ElementsMatch(t, []string{encodeProviderMessage("0", hocuspocus.TypeToken), encodeProviderMessage("1", hocuspocus.TypeToken)}, client.messages)
-	client.sendProviderMessage("0", hocuspocus.TypeToken, signClaims(t, jwt.MapClaims{"exp": time.Now().Unix()}))
 	client.sendProviderMessage("1", hocuspocus.TypeToken, signClaims(t, nil))
-	c.RunFor(5 * time.Minute)
+	for remaining := 80 * time.Second; remaining > 0; remaining -= 100 * time.Millisecond { // The first keeps sending a token with the same expiry.
+		if slices.Contains(client.messages, encodeProviderMessage("0", hocuspocus.TypeToken)) {
+			client.messages = nil
+			expiryTime := time.Now().Add(remaining - auth.MaxClockSkew + 500*time.Millisecond)
+			client.sendProviderMessage("0", hocuspocus.TypeToken, signClaims(t, jwt.MapClaims{"exp": expiryTime.Unix()}))
+		}
+		c.RunFor(100 * time.Millisecond)
+	}
+	c.RunFor(4 * time.Minute)
 	assert.False(t, client.isClosed())
 	assert.Contains(t, client.messages[len(client.messages)-1], `1008: not authorized: claim "exp"`)
-	refresh := c.findAttachment(1).events[2]
+	refresh := c.findAttachment(1).events[handshakeEventCount]
 	assert.Equal(t, []string{"ada", "color=red", ""}, []string{refresh.Request.Subject, refresh.Request.Query, string(refresh.Payload)})
 	assert.False(t, slices.ContainsFunc(refresh.Request.Header, func(field protocol.HeaderField) bool { return field.Name == "Authorization" }))
 }

@@ -1,7 +1,8 @@
 package hocuspocus
 
 import (
-	"fmt"
+	"iter"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,8 +17,6 @@ const (
 	MaxDocuments = 1000
 	// refusalDelay is how long after its first message a connection waits for a second document, if the first is refused.
 	refusalDelay = time.Second
-	// reconnectDelay is how long a provider has to repeat its handshake, before the whole connection is made to reconnect.
-	reconnectDelay = 3 * time.Second
 )
 
 // Limits are shared by the connections of a gateway.
@@ -26,12 +25,12 @@ type Limits struct {
 	MaxFrameRate int
 	// IdleTimeout ends a connection without an open document.
 	IdleTimeout time.Duration
-	// MaxUnreadBytes bounds the input that all connections have read ahead of their documents.
+	// MaxUnreadBytes bounds the input that all connections have read ahead of their documents, and separately that which awaits a handshake.
 	MaxUnreadBytes int64
 	// ConnectionCount is incremented for each document, whose handler decrements it. A connection without documents counts as one.
 	ConnectionCount *atomic.Int64
 
-	unreadBytes atomic.Int64
+	unreadBytes, heldBytes atomic.Int64
 }
 
 // Server serves the documents of one connection.
@@ -59,17 +58,24 @@ type Connection struct {
 
 	// routes has those that have not ended, oldest first.
 	routes []*route
-	// lastRoute got the last message, and is the only route of a connection that is not shared.
-	lastRoute *route
-	// routesByAddress is nil until the connection has had a second address. It includes ended routes, and omits detached ones.
-	routesByAddress map[string]*route
-	startTime       env.Instant
-	// closeTimer runs while routes is empty, and reconnectTimer while a route needs a handshake. Each is nil otherwise.
-	closeTimer, reconnectTimer env.Timer
+	// lastRoute is the newest route, and lastProvider has sent the last message.
+	lastRoute    *route
+	lastProvider *provider
+	// providers is nil until the connection has had a second address. It omits the detached ones.
+	providers map[string]*provider
+	// heldBytes is the size of the providers' frames that wait for a route.
+	heldBytes int
+	startTime env.Instant
+	// closeTimer is nil unless routes is empty.
+	closeTimer env.Timer
 	// clientClose is the payload of the client's Close frame, and not nil once that has arrived.
 	clientClose []byte
 	// hasLostInput says that the echo of that frame would be a false confirmation.
-	hasLostInput      bool
+	hasLostInput bool
+	// hasVersionedProviders says that a token message has named its provider's version, as they do from version 4 on.
+	hasVersionedProviders bool
+	// hasProbed says that detachProvider has requested a token.
+	hasProbed         bool
 	allowsCompression bool
 	isClosed          bool
 
@@ -79,22 +85,21 @@ type Connection struct {
 
 // route is the connection's end of a document. Only the connection's loop uses it.
 type route struct {
-	address string
-	pipe    pipe
+	// provider is nil once that has left. Output is then discarded, because another provider may take the address.
+	provider *provider
+	pipe     pipe
+	progress handshakeProgress
 	// unreadBytes have been sent to the pipe, and not yet to its handler.
 	unreadBytes int
 	// writes wait for the connection.
 	writes [][]byte
 	// closePayload is that of the document's Close frame, or nil if it has written none.
 	closePayload []byte
-	// denial is a frame that waits for the end of the route. A provider can answer it with a token, which must open a new one.
-	denial []byte
-	// isDetached says that the provider has left. Output is discarded, because another provider may take the address.
-	isDetached     bool
-	isEnding       bool // its pipe has closed, and writes remain
-	hasEnded       bool
-	needsHandshake bool
-	awaitsPong     bool
+	// denial is a frame that waits for the end of the route. A provider can answer it with a handshake, which must open a new one.
+	denial     []byte
+	isEnding   bool // its pipe has closed, and writes remain
+	hasEnded   bool
+	awaitsPong bool
 }
 
 // Options describes a connection.
@@ -111,14 +116,19 @@ func NewConnection(loop env.Loop, conn env.Conn, options Options) *Connection {
 	c := &Connection{
 		loop: loop, conn: conn, server: options.Server, limits: options.Limits, allowsCompression: options.AllowsCompression, startTime: loop.Now(),
 	}
-	c.lastRoute = c.openRoute(options.FirstAddress)
+	c.lastProvider = &provider{address: options.FirstAddress}
+	c.openRoute(c.lastProvider)
 	return c
 }
 
-func (c *Connection) isShared() bool { return c.routesByAddress != nil }
+func (c *Connection) isShared() bool { return c.providers != nil }
 
-func (c *Connection) openRoute(address string) *route {
-	r := &route{address: address}
+func (r *route) isDetached() bool { return r.provider == nil }
+
+func (c *Connection) openRoute(p *provider) *route {
+	r, address := &route{provider: p}, p.address
+	p.route, c.lastRoute = r, r
+	c.setProviderState(p, providerOpen)
 	r.pipe = pipe{connection: c, route: r, loop: c.server.SelectLoop(address)}
 	if len(c.routes) > 0 {
 		c.limits.ConnectionCount.Add(1)
@@ -133,74 +143,25 @@ func (c *Connection) openRoute(address string) *route {
 	return r
 }
 
-// selectRoute returns the route of a message that starts with prefix, or nil to discard it.
-func (c *Connection) selectRoute(prefix []byte) *route {
-	address, body := CutField(prefix)
-	r := c.lastRoute
-	switch {
-	case hasInvalidAddress(prefix): // The room of lastRoute would close an unrelated document.
-		if IsValidAddress(r.address) { // Otherwise this is the first provider, whose refusal may close the connection.
-			c.beginSharing()
-		}
-		c.hasLostInput = true
-		return nil
-	case address == nil: // The room ignores or refuses it.
-		body = nil
-	case string(address) != r.address:
-		c.beginSharing()
-		r = c.routesByAddress[string(address)]
-	}
-	isClose := hasType(body, typeClose)
-	if isNew := r == nil || r.isDetached; body != nil && !isClose && (isNew || r.hasEnded && hasType(body, TypeToken)) {
-		r = c.replaceRoute(r, string(address))
-	}
-	if r == nil {
-		return nil
-	}
-	c.lastRoute = r
-	if isClose {
-		r.isDetached = true
-		delete(c.routesByAddress, r.address)
-	}
-	if isClose || !r.hasEnded && hasType(body, typeSyncStep1) {
-		r.needsHandshake = false
-	}
-	if r.hasEnded {
-		return nil
-	}
-	return r
-}
-
 // beginSharing follows the first message with a second address.
 func (c *Connection) beginSharing() {
 	if c.isShared() {
 		return
 	}
-	c.routesByAddress = map[string]*route{}
-	if first := c.lastRoute; !first.isDetached {
-		c.routesByAddress[first.address] = first
-		if first.hasEnded {
-			c.announceEnd(first)
+	c.providers = map[string]*provider{}
+	if first := c.lastProvider; first.state != providerDetached {
+		c.providers[first.address] = first
+		if first.state == providerClosed {
+			c.announceEnd(first, c.lastRoute)
 		}
 	}
 }
 
-// replaceRoute opens a route for address. previous may be nil. It returns nil if it has closed the connection.
-func (c *Connection) replaceRoute(previous *route, address string) *route {
-	if c.isClosed {
-		return nil
-	}
-	if previous == nil && len(c.routesByAddress) >= MaxDocuments || len(c.routes) >= 2*MaxDocuments {
-		c.closeWithStatus(protocol.ClosePolicyViolation, fmt.Sprintf("too many documents: the limit is %d per connection", MaxDocuments))
-		return nil
-	}
-	c.chargeRate(openCost)
-	r := c.openRoute(address)
-	r.needsHandshake = previous != nil && previous.needsHandshake
+func (c *Connection) iterateProviders() iter.Seq[*provider] {
 	if c.isShared() {
-		c.routesByAddress[address] = r
+		return maps.Values(c.providers)
 	}
-	return r
+	return slices.Values([]*provider{c.lastProvider})
 }
 
 // endRoute follows the last write of r. Its handler has stopped counting in Limits.ConnectionCount, or soon will.
@@ -214,29 +175,33 @@ func (c *Connection) endRoute(r *route) {
 		c.limits.ConnectionCount.Add(1)
 	}
 	c.releaseInput(r, r.unreadBytes)
-	if r.denial != nil && !r.isDetached {
-		c.queueNotice(r.denial)
+	if !r.isDetached() {
+		r.provider.route = nil
+		c.setProviderState(r.provider, providerClosed)
+		if r.denial != nil {
+			c.queueNotice(r.denial)
+		}
 	}
 	code, reason := r.getCloseStatus()
 	isEcho := c.clientClose != nil && r.closePayload != nil && string(r.closePayload) == string(c.clientClose)
-	c.hasLostInput = c.hasLostInput || !isEcho && (!r.isDetached || code != protocol.CloseNormal)
+	c.hasLostInput = c.hasLostInput || !isEcho && (!r.isDetached() || code != protocol.CloseNormal)
 	switch isOnlyRoute := !c.isShared() && r == c.lastRoute; {
 	case isOnlyRoute && r.closePayload == nil:
 		c.abortConnection()
-	case isOnlyRoute && (c.output.writer == r || !r.isDetached && !isPermanent(code)):
-		c.closeWithPayload(r.closePayload)
+	case isOnlyRoute && (c.output.writer == r || !r.isDetached() && !isPermanent(code)):
+		c.closeLikeLastRoute()
 	case c.output.writer == r:
 		c.closeWithStatus(protocol.CloseTryAgainLater, "lost output: a document closed within a message")
 	case c.clientClose != nil:
 		c.answerClientClose()
-	case r.isDetached:
+	case r.isDetached():
 		c.scheduleIdleClose(c.limits.IdleTimeout)
 	case isOnlyRoute:
 		c.scheduleIdleClose(c.startTime.Add(refusalDelay).Sub(c.loop.Now()))
 	case code == protocol.CloseGatewayDraining: // That code would also confirm the messages of the other documents.
 		c.closeWithStatus(protocol.CloseTryAgainLater, reason)
 	default:
-		c.announceEnd(r)
+		c.announceEnd(r.provider, r)
 		c.scheduleIdleClose(c.limits.IdleTimeout)
 	}
 }
@@ -246,31 +211,11 @@ func isPermanent(code protocol.CloseCode) bool {
 	return code == protocol.CloseNormal || code == protocol.ClosePolicyViolation || code >= 3000
 }
 
-// announceEnd tells the provider of r. Its close event always has code 1000, so the reason starts with the document's code.
-func (c *Connection) announceEnd(r *route) {
-	code, reason := r.getCloseStatus()
-	notice := EncodeMessage(r.address, typeClose, fmt.Sprintf("%d: %s", code, reason))
-	c.queueNotice(websocket.AppendFrame(nil, websocket.OpBinary, notice))
-	if r.needsHandshake = !isPermanent(code); r.needsHandshake && c.reconnectTimer == nil && !c.isClosed {
-		c.reconnectTimer = c.loop.AfterFunc(reconnectDelay, c.reconnectIfNeeded)
-	}
-}
-
 func (r *route) getCloseStatus() (protocol.CloseCode, string) {
 	if r.closePayload == nil {
 		return protocol.CloseTryAgainLater, "overload: the document's input or output is stalled"
 	}
 	return websocket.DecodeClose(r.closePayload)
-}
-
-func (c *Connection) reconnectIfNeeded() {
-	c.reconnectTimer = nil
-	for _, r := range c.routesByAddress {
-		if r.needsHandshake {
-			c.closeWithStatus(protocol.CloseTryAgainLater, "a closed document needs a new handshake")
-			return
-		}
-	}
 }
 
 // scheduleIdleClose does nothing while the connection has a route.
@@ -288,7 +233,7 @@ func (c *Connection) closeIdleConnection() {
 	if c.isShared() {
 		c.closeWithStatus(protocol.CloseTryAgainLater, "the connection has no open document")
 	} else {
-		c.closeWithPayload(c.lastRoute.closePayload)
+		c.closeLikeLastRoute()
 	}
 }
 
@@ -297,10 +242,25 @@ func (c *Connection) answerClientClose() {
 	switch {
 	case len(c.routes) > 0:
 	case !c.isShared():
-		c.closeWithPayload(c.lastRoute.closePayload)
-	case c.hasLostInput:
-		c.closeWithStatus(protocol.CloseTryAgainLater, "a document was closed: its last messages may not have committed")
+		c.closeLikeLastRoute()
 	default:
+		c.echoClientClose()
+	}
+}
+
+// closeLikeLastRoute closes a connection that is not shared.
+func (c *Connection) closeLikeLastRoute() {
+	if payload := c.lastRoute.closePayload; c.clientClose != nil && string(payload) == string(c.clientClose) {
+		c.echoClientClose()
+	} else {
+		c.closeWithPayload(payload)
+	}
+}
+
+func (c *Connection) echoClientClose() {
+	if c.hasLostInput || slices.ContainsFunc(slices.Collect(c.iterateProviders()), (*provider).hasUnsentInput) {
+		c.closeWithStatus(protocol.CloseTryAgainLater, "a document was closed: its last messages may not have committed")
+	} else {
 		c.closeWithPayload(c.clientClose)
 	}
 }
@@ -329,8 +289,11 @@ func (c *Connection) OnClose(error) {
 		return
 	}
 	c.isClosed = true
-	for _, timer := range []*env.Timer{&c.closeTimer, &c.reconnectTimer, &c.input.stallTimer, &c.input.rateTimer} {
+	for _, timer := range []*env.Timer{&c.closeTimer, &c.input.stallTimer, &c.input.rateTimer} {
 		stopTimer(timer)
+	}
+	for p := range c.iterateProviders() {
+		c.releaseProvider(p)
 	}
 	if len(c.routes) == 0 {
 		c.limits.ConnectionCount.Add(-1)

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxPrefixSize is the part of a message's first frame that must have its address, also if that is compressed.
+	// maxPrefixSize is the part of a message that must have its address, also if that is compressed.
 	maxPrefixSize = 2 * MaxAddressSize
 	// maxInflatedSize bounds what is inflated of a prefix.
 	maxInflatedSize = 4 * maxPrefixSize
@@ -39,8 +39,10 @@ type inputState struct {
 	heldBytes []byte
 	// remainingSize is what the current frame lacks.
 	remainingSize uint64
-	// target gets the current message. It is nil if that is discarded.
-	target *route
+	// target gets the current message.
+	target destination
+	// start is nil unless the frames of the current message are still too short to select its target.
+	start *messageStart
 	// unreadBytes is the sum over the routes.
 	unreadBytes   int
 	rateDebtUntil env.Instant
@@ -48,6 +50,12 @@ type inputState struct {
 	stallTimer, rateTimer env.Timer
 	isInMessage           bool
 	isPaused, hasEnded    bool
+}
+
+// messageStart is the first frame of a message, with the unmasked payloads of the fragments so far.
+type messageStart struct {
+	header  ws.Header
+	payload []byte
 }
 
 // GetReadLimit implements [env.ReadLimiter].
@@ -69,7 +77,7 @@ func (c *Connection) OnData(data []byte) {
 	// data[:size] belongs to in.target, so that consecutive frames of a document are delivered together.
 	size := 0
 	deliverFrames := func() {
-		c.sendInput(in.target, data[:size])
+		c.sendToTarget(data[:size])
 		data, size = data[size:], 0
 	}
 	for size < len(data) && !c.isClosed && c.clientClose == nil {
@@ -95,16 +103,28 @@ func (c *Connection) OnData(data []byte) {
 			continue
 		}
 		in.isInMessage = !header.Fin
-		if header.OpCode != websocket.OpContinuation {
-			prefix := data[size+headerSize:][:prefixSize]
+		prefix := data[size+headerSize:][:prefixSize]
+		isContinuation := header.OpCode == websocket.OpContinuation
+		switch {
+		case in.start != nil || !isContinuation && !header.Fin && prefixSize < maxPrefixSize:
+			deliverFrames()
+			if isConsumed := c.collectFragment(header, prefix); isConsumed {
+				data = data[headerSize+prefixSize:]
+				continue
+			}
+		case !isContinuation:
 			ws.Cipher(prefix, header.Mask, 0)
 			original, isInflated := c.inflatePrefix(header, prefix)
 			if address, body := CutField(original); isInflated || !c.isTargetOf(address, body) {
 				deliverFrames()
 			}
-			in.target = c.selectRoute(original)
+			messageSize := header.Length
+			if header.Rsv != 0 {
+				messageSize = int64(len(original))
+			}
+			in.target = c.selectDestination(original, messageSize)
 			if isInflated { // The socket need not inflate it again.
-				c.sendInput(in.target, websocket.AppendMaskedFrame(make([]byte, 0, websocket.MaxHeaderSize+len(original)), header.OpCode, true, 0, original))
+				c.sendToTarget(websocket.AppendMaskedFrame(make([]byte, 0, websocket.MaxHeaderSize+len(original)), header.OpCode, true, 0, original))
 				data = data[headerSize+prefixSize:]
 				continue
 			}
@@ -116,10 +136,39 @@ func (c *Connection) OnData(data []byte) {
 	c.updateReadPause()
 }
 
-// isTargetOf reports whether selectRoute would return the current target for a message.
+// collectFragment adds a fragment, whose payload starts with the masked prefix, to the start of its message. Once that has the address
+// or is all of the message, the target gets the earlier fragments as one frame, and the caller must forward this one.
+func (c *Connection) collectFragment(header ws.Header, prefix []byte) (isConsumed bool) {
+	in := &c.input
+	if in.start == nil {
+		in.start = &messageStart{header: header}
+	}
+	start, earlierSize := in.start, len(in.start.payload)
+	start.payload = append(start.payload, prefix...)
+	ws.Cipher(start.payload[earlierSize:], header.Mask, 0)
+	if !header.Fin && len(start.payload) < maxPrefixSize {
+		return true
+	}
+	original, _ := c.inflatePrefix(start.header, start.payload)
+	in.start, in.target = nil, c.selectDestination(original, int64(len(original)))
+	frame := websocket.AppendMaskedFrame(nil, start.header.OpCode, false, 0, start.payload[:earlierSize])
+	frame[0] |= start.header.Rsv << 4
+	c.sendToTarget(frame)
+	return false
+}
+
+// isTargetOf reports whether selectDestination would return the current target for a message.
 func (c *Connection) isTargetOf(address, body []byte) bool {
-	r := c.input.target
-	return r != nil && !r.isDetached && !r.hasEnded && body != nil && string(address) == r.address
+	r := c.input.target.route
+	return r != nil && !r.isDetached() && !r.hasEnded && body != nil && string(address) == r.provider.address
+}
+
+func (c *Connection) sendToTarget(data []byte) {
+	if target := c.input.target; target.buffer == nil {
+		c.sendInput(target.route, data)
+	} else if len(data) > 0 && !c.isClosed {
+		c.holdFrames(target.buffer, data)
+	}
 }
 
 // checkHeader closes the connection if header violates the framing. The sockets check everything else.
@@ -128,7 +177,7 @@ func (c *Connection) checkHeader(header ws.Header) (isValid bool) {
 	if c.input.isInMessage {
 		state = state.Set(ws.StateFragmented)
 	}
-	if !header.OpCode.IsControl() {
+	if !header.OpCode.IsControl() && header.OpCode != websocket.OpContinuation {
 		header.Rsv = 0
 	}
 	err := ws.CheckHeader(header, state)

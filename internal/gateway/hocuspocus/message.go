@@ -18,6 +18,9 @@ const (
 	TypeDenial Type = "\x02\x01"
 
 	typeSyncStep1 Type = "\x00\x00"
+	typeSyncStep2 Type = "\x00\x01"
+	typeUpdate    Type = "\x00\x02"
+	typeStateless Type = "\x05"
 	// typeClose ends one document. From a server it has a reason.
 	typeClose Type = "\x07"
 )
@@ -78,3 +81,8 @@ func isDenial(message []byte) bool {
 }
 
 func hasType(body []byte, messageType Type) bool { return bytes.HasPrefix(body, []byte(messageType)) }
+
+func isSyncStep1(body []byte) bool { return hasType(body, typeSyncStep1) }
+
+// IsSyncStep2 reports whether the message with body, which follows its address, ends a provider's handshake.
+func IsSyncStep2(body []byte) bool { return hasType(body, typeSyncStep2) }

@@ -64,7 +64,7 @@ func (c *Connection) writeFrames(r *route, data []byte) (isWritten bool) {
 			isOmitted = out.isPingOutstanding
 			r.awaitsPong, out.isPingOutstanding = true, true
 		case header.OpCode == websocket.OpPong:
-		case r.isDetached && out.writer != r:
+		case r.isDetached() && out.writer != r:
 			isOmitted = true
 		case header.Fin && header.OpCode == websocket.OpBinary && header.Rsv == 0 && isDenial(data[offset+headerSize:end]):
 			r.denial, isOmitted = bytes.Clone(data[offset:end]), true
@@ -95,6 +95,9 @@ func (c *Connection) writePong(payload []byte) {
 
 // queueNotice can abort the connection.
 func (c *Connection) queueNotice(frame []byte) {
+	if c.isClosed {
+		return
+	}
 	if len(c.output.notices)+c.conn.Buffered() >= maxBufferedBytes {
 		c.abortConnection()
 		return
