@@ -1,6 +1,7 @@
 package yjs
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -36,6 +37,8 @@ func (d *document) classifyMessage(object roomd.Object, c client, messageType me
 	result := countingSyncStep2
 	switch {
 	case messageType == message.SyncStep2:
+	case c.awaitsSyncStep2 && c.awaitsToken(): // The token function has failed, and a retry resets the count again.
+		result = countingUnknown
 	case c.awaitsBatch:
 		result, err = d.classifyLateBatch(object, c, changes)
 	default:
@@ -151,6 +154,13 @@ func (c client) acknowledgeUpdate() error {
 		return ignoreClosedSocket(c.saveAttachment())
 	case c.ambiguousCount > 0 && !c.awaitsSyncStep2:
 		return ignoreClosedSocket(c.Close(roomd.CloseTryAgainLater, recountReason))
+	case c.isDeferring():
+		c.deferredCount++
+		return c.saveAttachment()
+	case c.deferredCount > 0:
+		count := c.deferredCount + 1
+		c.deferredCount = 0
+		return ignoreClosedSocket(cmp.Or(c.saveAttachment(), c.sendAcknowledgments(count)))
 	}
 	return ignoreClosedSocket(c.sendStatus(message.UpdateStored))
 }

@@ -134,6 +134,8 @@ func TestClientThatEditsInEveryHandshakeStaysConnected(t *testing.T) {
 			}
 			reconnect(0)
 			assert.Equal(t, roomd.CloseTryAgainLater, author.CloseStatus().Code)
+			room.AdvanceClock(2 * time.Minute)
+			raiseRecountInterval(t, room, author.content)
 			assert.Len(t, reconnect(1), test.expectedCount)
 			assert.True(t, author.IsOpen())
 		})
@@ -210,15 +212,12 @@ func TestQueuedStateVectorsOfHocuspocusCauseNoFurtherAcknowledgment(t *testing.T
 func TestOmittedAcknowledgmentIsFollowedByARecount(t *testing.T) {
 	room := roomtest.New(t, documentType)
 	author := syncProvider(t, room.Connect(), hocuspocus, decodeUpdate(t, encodeInsertion(1, 0, "abc")))
-	for clock := range uint64(2) {
-		author = connectProvider(t, room.Connect(), hocuspocus, author.content)
-		author.sendUpdate(encodeDeletion(1, clock, 1))
-		author.handleMessages()
-	}
+	raiseRecountInterval(t, room, author.content)
+	author = deleteInHandshake(t, room, author.content)
 	room.AdvanceClock(30 * time.Second)
 	author.sendUpdate(encodeInsertion(1, 3, "d"))
 	room.AdvanceClock(29 * time.Second)
-	require.True(t, author.IsOpen(), "a client is closed at most once a minute")
+	require.True(t, author.IsOpen(), "such a client is closed at most once a minute")
 	room.Crash()
 	room.AdvanceClock(2 * time.Second)
 	require.False(t, author.IsOpen(), "the provider's count stays above zero")

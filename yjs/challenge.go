@@ -1,11 +1,13 @@
 package yjs
 
 import (
+	"bytes"
 	"errors"
 	"hash/crc32"
 	"maps"
 	"slices"
 
+	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
@@ -23,6 +25,9 @@ func (c client) computeChallengeClock() uint64 {
 
 // sendChallenge is like requestMissing, for the first state vector of c. A client without the marker first gets that.
 func (d *document) sendChallenge(c client) (err error) {
+	if d.marker.Client == 0 { // c is the viewer of an empty document, so its aheadVector shows any change.
+		return c.requestMissing(d.vector)
+	}
 	if !c.hadMarker {
 		err = c.sendMessage(message.Update, d.marker.addTo(update.Update{}).Encode())
 	}
@@ -40,4 +45,11 @@ func (d *document) matchesChallenge(c client, changes update.Update) bool {
 	}
 	clock := changes.Runs[index].Clock
 	return clock == 0 || clock == c.computeChallengeClock()
+}
+
+// hasOwnOperations reports whether the update that c has sent as payload has more than deletions and the answer to its challenge.
+func (d *document) hasOwnOperations(c client, payload []byte) bool {
+	const clientCount, runCount, collectedKind = 1, 1, 0
+	answerStart := lib0.AppendUints(nil, clientCount, runCount, d.marker.Client, c.computeChallengeClock(), collectedKind)
+	return !bytes.HasPrefix(payload, []byte{0}) && !bytes.HasPrefix(payload, answerStart)
 }

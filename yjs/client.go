@@ -28,6 +28,7 @@ const (
 	requiresSyncStep1              // they may be from a stale copy
 	requiresSyncStep2              // one was too large to hold, and that message repeats it
 	requiresPageVector             // like requiresSyncStep1, from the open on, because the client is a browser
+	requiresAnswer                 // those before the SyncStep2 may be from a stale predecessor: see deferral.go
 )
 
 // client is a socket with its decoded attachment.
@@ -45,7 +46,7 @@ type client struct {
 	// isTokenLate says that the gateway has not verified even the first message.Token.
 	isTokenLate bool
 	requirement requirement
-	// awaitsSyncStep2 says that a Hocuspocus editor has sent its first state vector, and not yet answered the document's.
+	// awaitsSyncStep2 says that a Hocuspocus provider has sent its first state vector, and not yet answered the document's.
 	awaitsSyncStep2 bool
 	// awaitsBatch says that the editor has answered with changes, and that its next update may have begun before that first vector.
 	awaitsBatch bool
@@ -55,7 +56,9 @@ type client struct {
 	hadMarker bool
 	// ambiguousCount is the number of updates with countingUnknown.
 	ambiguousCount uint64
-	resync         resyncState
+	// deferredCount is the number of acknowledgments that wait for the storing of the SyncStep2.
+	deferredCount uint64
+	resync        resyncState
 	// counting describes the update of the current frame. It is not stored.
 	counting counting
 }
@@ -86,6 +89,9 @@ func loadClient(socket roomd.Socket) (client, error) {
 		c.awaitsBatch = !c.awaitsSyncStep2
 		c.hadMarker = len(reader.Data) > 0 && reader.ReadUint8() != 0
 	}
+	if len(reader.Data) > 0 {
+		c.deferredCount, c.awaitsBatch = reader.ReadUint(), reader.ReadUint8() != 0
+	}
 	return c, cmp.Or(reader.Err, err)
 }
 
@@ -107,8 +113,11 @@ func (c client) saveAttachment() error {
 	attachment := lib0.AppendBytes([]byte{byte(c.access), byte(c.phase), byte(c.framing)}, string(c.prefix))
 	attachment = append(lib0.AppendBytes(attachment, c.awareness), encodeFlag(c.hasSentToken), byte(c.requirement), encodeFlag(c.awaitsSyncStep2))
 	attachment = lib0.AppendUints(attachment, c.ambiguousCount, uint64(c.resync), uint64(encodeFlag(c.isTokenLate)))
-	if c.awaitsSyncStep2 || c.awaitsBatch {
+	if c.awaitsSyncStep2 || c.awaitsBatch || c.deferredCount > 0 {
 		attachment = append(lib0.AppendBytes(attachment, c.aheadVector.Encode()), encodeFlag(c.hadMarker))
+	}
+	if c.deferredCount > 0 {
+		attachment = append(lib0.AppendUints(attachment, c.deferredCount), encodeFlag(c.awaitsBatch))
 	}
 	return c.SetAttachment(attachment)
 }

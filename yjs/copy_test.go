@@ -2,6 +2,7 @@ package yjs_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,6 +31,34 @@ func TestRestoreFromACopyRefusesEarlierClients(t *testing.T) {
 			current.sendUpdate(encodeInsertion(2, 0, "new"))
 			w.Crash()
 			require.True(t, w.syncProvider(current.content).IsOpen(), "the marker is replaced once")
+		})
+	}
+}
+
+// The page loads its stored copy after its handshake, so it sends only what that copy adds to the restored document.
+func TestStaleCopyThatIsLoadedLateIsRefusedAfterRestoreFrom(t *testing.T) {
+	for name, opensVersion := range map[string]bool{"unopened version": false, "opened version": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorkspace(t, yjs.Options{}, 0)
+			author := w.syncProvider()
+			author.sendUpdate(encodeInsertion(1, 0, "saved"))
+			w.runTurn(func(document roomd.Object) { require.NoError(t, document.CopyTo("workspace/test/v1")) })
+			author.sendUpdate(encodeDeletion(1, 0, 5))
+			if opensVersion {
+				syncProvider(t, w.ConnectWith(roomd.Request{Path: "v1"}), yWebsocket)
+			}
+			w.runTurn(func(document roomd.Object) { require.NoError(t, document.RestoreFrom("workspace/test/v1")) })
+
+			for range 2 { // before and after compaction
+				page := w.syncProvider()
+				page.sendUpdate(author.content.Subtract(page.content).Encode())
+				require.False(t, page.IsOpen(), "the copy undid the restore")
+				require.Equal(t, yjs.CloseStale, page.CloseStatus().Code)
+				require.Contains(t, string(fetchCopy(w.Room)), "saved")
+				w.AdvanceClock(time.Minute)
+				w.Crash()
+			}
+			require.True(t, w.syncProvider(w.syncProvider().content).IsOpen())
 		})
 	}
 }

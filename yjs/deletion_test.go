@@ -130,7 +130,7 @@ func TestChangeByPreviousReleaseInvalidatesTheCleanMark(t *testing.T) {
 	w.postUpdate(encodeInsertion(1, 0, "a secret"))
 	w.AdvanceClock(time.Minute)
 	w.runTurn(func(document roomd.Object) {
-		mark, err := document.Storage().Get("c")
+		mark, err := document.Storage().Get("yjs:clean")
 		require.NoError(t, err)
 		require.NotNil(t, mark)
 		const logKey = "l\x00\x00\x00\x00\x00\x00\x01\x00\x00"

@@ -35,8 +35,8 @@ type document struct {
 	verifiedClocks update.StateVector
 	// recountTimes has the time at which each socket closes for a recount, by its ID.
 	recountTimes map[string]time.Time
-	// lastRecountTimes has the clients that this instance has recently closed for a recount.
-	lastRecountTimes map[recountedClient]time.Time
+	// lastRecounts has the clients that this instance has recently closed for a recount.
+	lastRecounts map[recountedClient]recountBackoff
 	// viewerQueries has the unanswered SyncStep2 of each viewer that has one, by its socket ID.
 	viewerQueries map[string]*docstore.DeletionQuery
 	// earlyDueTime, unless zero, is at or before the first dueTime of any earlyUpdates.
@@ -48,9 +48,9 @@ type document struct {
 
 func newDocument(object roomd.Object, options Options) (d *document, err error) {
 	d = &document{
-		options:          options,
-		lastRecountTimes: map[recountedClient]time.Time{},
-		viewerQueries:    map[string]*docstore.DeletionQuery{},
+		options:       options,
+		lastRecounts:  map[recountedClient]recountBackoff{},
+		viewerQueries: map[string]*docstore.DeletionQuery{},
 	}
 	if d.store, err = docstore.Open(object.Storage(), options.KeepDeleted); err != nil {
 		return nil, err

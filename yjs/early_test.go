@@ -274,6 +274,10 @@ func TestUnknownMessagesAreIgnored(t *testing.T) {
 	} {
 		room := roomtest.New(t, documentType)
 		sender := connectSilently(t, room, prefix)
+		if prefix == hocuspocus {
+			sender.sendMessage(message.Token, nil)
+			sender.Receive()
+		}
 		for clock := range uint64(2) { // before and after the handshake
 			for _, data := range messages {
 				sender.Send(roomd.Binary([]byte(data)))

@@ -75,6 +75,12 @@ type provider struct {
 
 func connectProvider(t testing.TB, socket *roomtest.Client, prefix message.Prefix, content ...update.Update) *provider {
 	p := &provider{socket, t, prefix, update.Merge(content...)}
+	if prefix != yWebsocket {
+		if p.sendMessage(message.Token, nil); !p.IsOpen() {
+			return p
+		}
+		p.Receive()
+	}
 	p.sendMessage(message.SyncStep1, p.content.ComputeStateVector().Encode())
 	return p
 }

@@ -48,6 +48,30 @@ func TestOnUpdateSharesTheStorage(t *testing.T) {
 	}
 }
 
+func TestDocumentLeavesTheValuesOfOnUpdateUnchanged(t *testing.T) {
+	keys := []string{"a", "c", "h"} // Release 0.6.0 wrote these itself.
+	w := newWorkspace(t, yjs.Options{OnUpdate: func(document roomd.Object, _ roomd.Socket, _ []byte) (err error) {
+		for _, key := range keys {
+			value, getError := document.Storage().Get(key)
+			err = errors.Join(err, getError, document.Storage().Put(key, append(value, '+')))
+		}
+		return err
+	}}, 0)
+	author := w.syncProvider()
+	large := update.Merge(decodeUpdate(t, encodeBinaryValue(2, yjs.MaxApplySize/2)), decodeUpdate(t, encodeBinaryValue(3, yjs.MaxApplySize/2)))
+	for _, data := range [][]byte{encodeInsertion(1, 0, "text"), large.Encode(), encodeDeletion(1, 0, 1)} {
+		author.sendUpdate(data)
+		w.AdvanceClock(time.Minute)
+	}
+	w.runTurn(func(document roomd.Object) {
+		for _, key := range keys {
+			value, err := document.Storage().Get(key)
+			require.NoError(t, err)
+			require.Equal(t, "+++", string(value), key)
+		}
+	})
+}
+
 func TestLogThatAnEarlierReleasePutBehindAnApplicationKeyIsRead(t *testing.T) {
 	w := newWorkspace(t, yjs.Options{}, 0)
 	w.runTurn(func(document roomd.Object) {

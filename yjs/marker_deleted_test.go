@@ -86,6 +86,11 @@ func TestCopyOfADocumentThatWasDeletedAndCreatedInTheLostPeriodIsNotStale(t *tes
 				host.sendRequest(http.MethodDelete, nil)
 				localCopy = host.createCopy(2)
 			})
+			if format >= protocol.Format6 {
+				host.requireCloseCode(yjs.CloseUnordered, localCopy, "the document has the content from before the lost deletion")
+				require.Zero(t, host.fetchCopy().ComputeStateVector()[2])
+				continue
+			}
 			synced := host.requireCloseCode(0, localCopy, "the only copy was refused as stale")
 			host.requireCloseCode(0, host.requireCloseCode(0, synced))
 			require.EqualValues(t, 1, host.fetchCopy().ComputeStateVector()[2])

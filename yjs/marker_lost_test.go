@@ -285,3 +285,19 @@ func TestQueuedSyncStep2OfALostCopyIsNotStale(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyOneOfTwoLostLifetimesIsAccepted(t *testing.T) {
+	for firstIndex := range 2 {
+		host := newDocumentHost(t, documentType, "")
+		var copies [2]update.Update
+		host.loseWrites(func() {
+			copies[0] = host.createCopy(1)
+			host.sendRequest(http.MethodDelete, nil)
+			copies[1] = host.createCopy(2)
+		})
+		host.requireCloseCode(0, copies[firstIndex])
+		host.requireCloseCode(yjs.CloseUnordered, copies[1-firstIndex])
+		host.requireCloseCode(0, copies[firstIndex])
+		require.Zero(t, host.fetchCopy().ComputeStateVector()[uint64(2-firstIndex)])
+	}
+}

@@ -22,6 +22,7 @@ import (
 //
 // The document stores a lost marker in an adopted form, which is two operations longer. That form is ordinary content.
 // The client also gets the document's new marker, so a later deletion or restore makes its copy stale.
+// A recovery can also lose the deletion or the restore between two lifetimes. The document keeps the one that it has, or adopts first.
 
 // adoptedMarkerExcess distinguishes an adopted marker from a stale and a retired one.
 const adoptedMarkerExcess = 2
@@ -59,6 +60,8 @@ type documentPast struct {
 	hasLegacyMarkers bool
 	// hasKnownDeletion is the result of [engine.Object.HasKnownDeletion].
 	hasKnownDeletion bool
+	// hasOtherAdoption says that the document has adopted a marker that the examined copy lacks.
+	hasOtherAdoption bool
 }
 
 func (m *marker) readPast(object roomd.Object) (past documentPast) {
@@ -87,13 +90,15 @@ type markerEvidence struct {
 	mayHavePrunedEnd bool
 	// wasStored says that no recovery can have lost the marker, so an end that has left no record has removed it.
 	wasStored bool
+	// conflictsWithContent says that the document has another lifetime, from which a lost deletion or restore can separate the marker.
+	conflictsWithContent bool
 }
 
 func (e markerEvidence) decideVerdict() verdict {
 	switch {
 	case e.hasRecordedEnd:
 		return verdictStale
-	case e.mayBeForeign:
+	case e.mayBeForeign, e.isLost && e.conflictsWithContent:
 		return verdictUnordered
 	case e.isLost && !e.mayHavePrunedEnd:
 		return verdictAccepted
@@ -122,39 +127,61 @@ func (p *documentPast) examinePosition(position protocol.RoomPosition, clusterTa
 // orderMarker returns the verdict on the marker with client and length, which the document lacks, in a copy with vector.
 func (m *marker) orderMarker(past *documentPast, vector update.StateVector, client, length uint64) verdict {
 	if position, clusterTag, isFound := decodePosition(vector, client); isFound {
-		return past.examinePosition(position, clusterTag).decideVerdict()
+		evidence := past.examinePosition(position, clusterTag)
+		continuesOwnMarker := vector[m.Client] == m.Length+adoptedMarkerExcess
+		evidence.conflictsWithContent = past.hasOtherAdoption || m.Client != 0 && m.position.Precedes(position) && !continuesOwnMarker
+		return evidence.decideVerdict()
 	}
 	return m.examineLegacyMarker(past, length, vector[getTimestampClient(client)]).decideVerdict()
 }
 
 // orderVector returns the verdict on a copy with vector.
-func (m *marker) orderVector(object roomd.Object, vector update.StateVector) verdict {
-	markers := update.StateVector{}
+func (d *document) orderVector(object roomd.Object, vector update.StateVector) (verdict, error) {
+	m, markers := &d.marker, update.StateVector{}
 	for client, clock := range vector {
 		if m.isStale(client, clock) && !m.isFromNamesake(vector, client) {
 			markers[client] = clock
 		}
 	}
-	return m.orderMarkers(object, vector, markers)
+	result := verdictAccepted
+	if m.lacksSubstitute(vector) {
+		result = verdictUnordered
+	}
+	if len(markers) == 0 {
+		return result, nil
+	}
+	past := m.readPast(object)
+	if ownResult := m.orderMarkers(&past, vector, markers); ownResult != verdictAccepted {
+		return ownResult, nil
+	}
+	content, err := d.readContent(object)
+	past.hasOtherAdoption = slices.ContainsFunc(content.Runs, func(run update.Run) bool {
+		return m.hasAddressLength(run.End()-adoptedMarkerExcess) && vector[run.Client] == 0
+	})
+	return max(result, m.orderMarkers(&past, vector, markers)), err
 }
 
 // orderUpdate returns the verdict on the copy that has sent u, which has passed adoptLostMarkers.
-func (m *marker) orderUpdate(object roomd.Object, u update.Update) verdict {
-	markers := m.findStaleMarkers(u)
+func (d *document) orderUpdate(object roomd.Object, u update.Update) (verdict, error) {
+	markers := d.marker.findStaleMarkers(u)
 	if len(markers) == 0 {
-		return verdictAccepted
+		return verdictAccepted, nil
+	}
+	// If the document has a marker in its retired form, the client has got its position from there, and so does not send that.
+	content, err := d.readContent(object)
+	vector := computeEndClocks(u)
+	for _, run := range content.Runs {
+		if run.End() >= minRootTagLength && markers[run.Client] == 0 {
+			vector[run.Client] = max(vector[run.Client], run.End())
+		}
 	}
 	// A remaining marker is in a retired form, which only a stale copy can have changed, or it was not lost.
-	return max(m.orderMarkers(object, computeEndClocks(u), markers), verdictStale)
+	return max(d.marker.orderMarkers(new(d.marker.readPast(object)), vector, markers), verdictStale), err
 }
 
-func (m *marker) orderMarkers(object roomd.Object, vector, markers update.StateVector) (result verdict) {
-	if len(markers) == 0 {
-		return verdictAccepted
-	}
-	past := m.readPast(object)
+func (m *marker) orderMarkers(past *documentPast, vector, markers update.StateVector) (result verdict) {
 	for client, length := range markers {
-		result = max(result, m.orderMarker(&past, vector, client, length))
+		result = max(result, m.orderMarker(past, vector, client, length))
 	}
 	return result
 }

@@ -238,7 +238,8 @@ func (m *orderingModel) listAllowedCodes(index int) []int {
 		}
 		return []int{yjs.CloseStale, yjs.CloseUnordered}
 	case copyLost:
-		if !cluster.PredatesFormat6() && !hasRestored && !slices.Contains(m.actions, "prune") {
+		hasDeleted := slices.ContainsFunc(m.actions, func(action string) bool { return strings.HasPrefix(action, "delete") })
+		if !cluster.PredatesFormat6() && !hasRestored && !slices.Contains(m.actions, "prune") && !hasDeleted {
 			return []int{0}
 		}
 		return []int{0, yjs.CloseUnordered}

@@ -17,16 +17,24 @@ import (
 // by one. Only a new handshake resets it. Every Y.Map.set looks like such an update, so a client that edits continuously would
 // reconnect forever if its socket closed at once. The socket instead closes when the client has sent no update for recountDelay.
 //
-// A close can itself cause the next ambiguous update, because the provider queues edits until it has reconnected. A client is
-// therefore closed at most once per recountInterval. Meanwhile an update that only sets map entries is acknowledged, or a page that
-// sets one at each connection would never count as saved. Any other ambiguous update postpones its close to the end of that interval.
+// A close can itself cause the next ambiguous update, because the provider queues edits until it has reconnected. The interval between
+// a client's closes therefore doubles from minRecountInterval to maxRecountInterval. Until the latter has passed without a close, an update
+// that only sets map entries is acknowledged, or a page that sets one at each connection would never count as saved.
 const (
-	recountInterval = time.Minute
+	minRecountInterval = 2 * time.Second
+	maxRecountInterval = time.Minute
 	// recountKeyPrefix precedes the ID of such a socket. The value is the time of its close, in Unix milliseconds.
 	recountKeyPrefix = "yjs:recount:"
 	recountDelay     = time.Second
 	recountReason    = "yjs: reconnect to reset the count of unsynced changes"
 )
+
+// recountBackoff describes the last close of a client for a recount.
+type recountBackoff struct {
+	closeTime time.Time
+	// interval is the least time until the next.
+	interval time.Duration
+}
 
 func loadRecountTimes(object roomd.Object) (map[string]time.Time, error) {
 	recountTimes := map[string]time.Time{}
@@ -51,8 +59,8 @@ func (d *document) scheduleRecount(object roomd.Object, author client) error {
 		return err
 	}
 	dueTime := object.Now().Add(recountDelay)
-	if intervalEnd := d.lastRecountTimes[identity].Add(recountInterval); intervalEnd.After(dueTime) {
-		dueTime = intervalEnd
+	if last := d.lastRecounts[identity]; last.closeTime.Add(last.interval).After(dueTime) {
+		dueTime = last.closeTime.Add(last.interval)
 	}
 	if dueTime = dueTime.Truncate(time.Millisecond); !dueTime.After(scheduledTime) {
 		return nil
@@ -100,7 +108,12 @@ func (d *document) runRecount(object roomd.Object, socketID string) error {
 	if query != nil {
 		return d.answerViewerQuery(object, socket, query)
 	}
-	return socket.Close(roomd.CloseTryAgainLater, recountReason)
+	c, err := loadClient(socket)
+	if err == nil && c.isDeferring() { // Only its SyncStep2 stores its edits, so that closes it.
+		c.ambiguousCount++
+		return c.saveAttachment()
+	}
+	return errors.Join(err, socket.Close(roomd.CloseTryAgainLater, recountReason))
 }
 
 // recountedClient identifies a provider across its sockets. clientTag is empty if it shares no awareness.
@@ -118,14 +131,15 @@ func identifyClient(socket roomd.Socket) (recountedClient, error) {
 // recordRecount follows a close of socket with recountReason.
 func (d *document) recordRecount(object roomd.Object, socket roomd.Socket) error {
 	identity, err := identifyClient(socket)
-	maps.DeleteFunc(d.lastRecountTimes, func(_ recountedClient, closeTime time.Time) bool {
-		return object.Now().Sub(closeTime) >= recountInterval
+	maps.DeleteFunc(d.lastRecounts, func(_ recountedClient, last recountBackoff) bool {
+		return object.Now().Sub(last.closeTime) >= last.interval+maxRecountInterval
 	})
-	d.lastRecountTimes[identity] = object.Now()
+	interval := min(max(2*d.lastRecounts[identity].interval, minRecountInterval), maxRecountInterval)
+	d.lastRecounts[identity] = recountBackoff{object.Now(), interval}
 	return err
 }
 
 func (d *document) isRecentlyRecounted(object roomd.Object, c client) (bool, error) {
 	identity, err := identifyClient(c.Socket)
-	return err == nil && object.Now().Sub(d.lastRecountTimes[identity]) < recountInterval, err
+	return err == nil && object.Now().Sub(d.lastRecounts[identity].closeTime) < maxRecountInterval, err
 }

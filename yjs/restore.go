@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/engine"
@@ -73,7 +74,15 @@ func (m *marker) replaceAfterRestore(
 	if err != nil {
 		return err
 	}
-	retired := update.Merge(buildRetiredMarkers(m.findStaleMarkers(previous.addTo(previous.omitOwnRanges(content)))), previous.buildOrderRanges())
+	staleMarkers := m.findStaleMarkers(previous.addTo(previous.omitOwnRanges(content)))
+	// The stored copy of an operation outranks a later one, and no deletion can be undone. Either would remove a placeholder.
+	isStale := func(operations update.Range) bool { return staleMarkers[operations.Client] != 0 }
+	if slices.ContainsFunc(content.Deletions, isStale) {
+		if err := store.RemoveRanges(object.Storage(), isStale); err != nil {
+			return err
+		}
+	}
+	retired := update.Merge(buildRetiredMarkers(staleMarkers), previous.buildOrderRanges())
 	if isFromOtherAddress := !m.hasAddressLength(previous.Length); isFromOtherAddress {
 		retired = previous.addTo(retired)
 	}

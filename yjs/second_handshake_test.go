@@ -14,17 +14,15 @@ import (
 )
 
 // The provider sends the same bytes whether or not it has counted these updates: see test/provider-limits.test.js.
-// A second close within a minute could keep it from ever staying connected, so the room gives the likelier answer.
+// A second close at once could keep it from ever staying connected, so the room gives the likelier answer.
 
 func TestDeletionInASecondHandshakeIsNotAcknowledged(t *testing.T) {
 	room := roomtest.New(t, documentType)
 	author := syncProvider(t, room.Connect(), hocuspocus, decodeUpdate(t, encodeInsertion(1, 0, "abc")))
-	var statusCount int
-	for clock := range uint64(2) {
-		author = connectProvider(t, room.Connect(), hocuspocus, author.content)
-		author.sendUpdate(encodeDeletion(1, clock, 1))
-		statusCount = len(author.handleMessages())
-	}
+	raiseRecountInterval(t, room, author.content)
+	author = connectProvider(t, room.Connect(), hocuspocus, author.content)
+	author.sendUpdate(encodeDeletion(1, 1, 1))
+	statusCount := len(author.handleMessages())
 	room.AdvanceClock(10 * time.Second)
 	assert.Equal(t, 1, statusCount+len(author.handleMessages()), "only the SyncStep2 is acknowledged")
 	assert.True(t, author.IsOpen())

@@ -1,7 +1,6 @@
 package yjs
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"net/url"
@@ -171,7 +170,9 @@ func (d *document) sendDocument(object roomd.Object, c client, payload []byte) e
 	if err != nil {
 		return wrapMalformed(err)
 	}
-	if result := d.marker.orderVector(object, vector); result != verdictAccepted {
+	if result, err := d.orderVector(object, vector); err != nil {
+		return err
+	} else if result != verdictAccepted {
 		return c.refuseCopy(result)
 	}
 	// An editor gets the marker before its first edit, which it may make offline, or whose reply it may miss.
@@ -199,10 +200,11 @@ func (d *document) sendDocument(object roomd.Object, c client, payload []byte) e
 	d.vector = content.ComputeStateVector()
 	switch {
 	case c.awaitsSyncStep2: // The provider counts one answer, however many vectors it has sent, and that is outstanding.
-	case c.phase == phaseOpen && c.isHocuspocus() && c.access == ReadWrite:
+	case c.phase == phaseOpen && c.isHocuspocus():
 		c.awaitsSyncStep2 = true
 		c.aheadVector = selectAheadEntries(d.marker.omitUnstoredEntries(vector), d.vector)
 		c.hadMarker = vector[d.marker.Client] != 0
+		c.requirement = d.selectHandshakeRequirement(object, c)
 		err = d.sendChallenge(c)
 	default:
 		err = c.requestMissing(d.vector)
@@ -223,7 +225,7 @@ func (d *document) joinClient(object roomd.Object, c client) error {
 }
 
 func (d *document) receiveUpdate(object roomd.Object, c client, messageType message.Type, payload []byte) error {
-	if hasOperations := !bytes.HasPrefix(payload, []byte{0}); c.access != ReadWrite && hasOperations && len(payload) > maxViewerUpdateSize {
+	if c.access != ReadWrite && len(payload) > maxViewerUpdateSize && d.hasOwnOperations(c, payload) {
 		return c.sendStatus(message.UpdateRejected)
 	}
 	changes, err := d.decodeSyncMessage(object, c, messageType, payload)
@@ -232,12 +234,20 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 	}
 	isChallenged := messageType == message.SyncStep2 && c.awaitsSyncStep2
 	matchesChallenge := isChallenged && d.matchesChallenge(c, changes)
-	if err := d.sendSubstitute(c, changes); err != nil {
-		return err
+	if d.extendsMarker(c, changes) {
+		vector := computeEndClocks(changes)
+		if d.marker.lacksSubstitute(vector) {
+			return c.refuseCopy(verdictUnordered)
+		}
+		if err := c.sendMessage(message.Update, d.marker.buildSubstitute(vector).Encode()); err != nil {
+			return err
+		}
 	}
 	d.marker.removeNamesakeMarkers(&changes)
 	changes = d.marker.adoptLostMarkers(object, changes)
-	if result := d.marker.orderUpdate(object, changes); result != verdictAccepted {
+	if result, err := d.orderUpdate(object, changes); err != nil {
+		return err
+	} else if result != verdictAccepted {
 		return c.refuseCopy(result)
 	}
 	d.marker.removeFrom(&changes)
@@ -245,7 +255,7 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 		if isAnswer, err := d.coversAheadVector(object, c, changes); err != nil {
 			return err
 		} else if !isAnswer || !matchesChallenge {
-			return d.storeUpdate(object, c, changes, countingExcluded)
+			return d.storeOrDeferUpdate(object, c, changes, countingExcluded)
 		}
 	}
 	var viewerStatus message.Type
@@ -282,5 +292,5 @@ func (d *document) receiveUpdate(object roomd.Object, c client, messageType mess
 	if err != nil {
 		return err
 	}
-	return d.storeUpdate(object, c, changes, classification)
+	return d.storeOrDeferUpdate(object, c, changes, classification)
 }

@@ -3,7 +3,6 @@ package yjs
 import (
 	"slices"
 
-	"github.com/mabrook-studio/roomd/yjs/internal/message"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
@@ -88,14 +87,16 @@ func (m *marker) buildSubstitute(vector update.StateVector) update.Update {
 	return substitute.addTo(update.Merge(parts...))
 }
 
-// sendSubstitute gives c a substitute if its changes extend the marker, as when it loads a stored copy after its handshake.
-func (d *document) sendSubstitute(c client, changes update.Update) error {
-	if c.phase == phaseOpen || !slices.ContainsFunc(changes.Runs, func(run update.Run) bool {
+// lacksSubstitute reports whether a copy with vector has extended the last substitute. No marker is left by which a deletion could make it stale.
+func (m *marker) lacksSubstitute(vector update.StateVector) bool {
+	return m.Client != 0 && vector[m.computeClient(maxMarkerIndex)] > m.Length
+}
+
+// extendsMarker reports whether c needs a substitute for its changes, as when it loads a stored copy after its handshake.
+func (d *document) extendsMarker(c client, changes update.Update) bool {
+	return c.phase != phaseOpen && slices.ContainsFunc(changes.Runs, func(run update.Run) bool {
 		return run.End() > d.marker.Length && d.marker.findIndex(run.Client) >= 0
-	}) {
-		return nil
-	}
-	return c.sendMessage(message.Update, d.marker.buildSubstitute(computeEndClocks(changes)).Encode())
+	})
 }
 
 // addSubstitute returns missing, which answers vector, together with the substitute that such a copy needs.

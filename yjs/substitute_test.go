@@ -65,6 +65,10 @@ func TestCopyWithALongerFormOfTheMarkerIsCurrentUntilADeletion(t *testing.T) {
 			for _, isPosted := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%s, isPosted=%t", name, isPosted), func(t *testing.T) {
 					host, localCopy := prepareCopy(t, format)
+					if format >= protocol.Format6 && name != "lost adoption" {
+						host.requireCloseCode(yjs.CloseUnordered, localCopy, "the copy is from another lifetime")
+						return
+					}
 					localCopy = update.Merge(localCopy, decodeUpdate(t, encodeInsertion(2, 0, "b")))
 					copies := []update.Update{host.fetchCopy()}
 					if isPosted {
@@ -85,16 +89,25 @@ func TestCopyWithALongerFormOfTheMarkerIsCurrentUntilADeletion(t *testing.T) {
 }
 
 func TestSubstituteThatALostPeriodRetiredGetsASubstitute(t *testing.T) {
-	runAtEachFormat(t, func(t *testing.T, format protocol.Format) {
-		host, localCopy := loseRestore(t, format)
-		for range 3 {
-			localCopy = host.loseUndeletion(host.requireCloseCode(0, host.requireCloseCode(0, localCopy)))
-		}
-		localCopy = host.requireCloseCode(0, host.requireCloseCode(0, localCopy))
-		host.runRestoreCommand(host.Store.Keys.Copy())
-		host.requireRefusal(localCopy, "the copy undid a restore")
-		host.requireStaleOnlyAfterDeletion(host.fetchCopy())
-	})
+	host, localCopy := loseRestore(t, protocol.FormatEpochPrefixes) // A later format refuses a copy from a lost restore.
+	for range 3 {
+		localCopy = host.loseUndeletion(host.requireCloseCode(0, host.requireCloseCode(0, localCopy)))
+	}
+	localCopy = host.requireCloseCode(0, host.requireCloseCode(0, localCopy))
+	host.runRestoreCommand(host.Store.Keys.Copy())
+	host.requireRefusal(localCopy, "the copy undid a restore")
+	host.requireStaleOnlyAfterDeletion(host.fetchCopy())
+}
+
+func TestCopyThatHasUsedEverySubstituteIsKept(t *testing.T) {
+	const substituteCount = 15
+	host := newDocumentHost(t, documentType, "")
+	localCopy := host.createCopy(1)
+	for range substituteCount {
+		localCopy = host.requireCloseCode(0, update.Merge(localCopy, extendMarkers(localCopy, 2)))
+	}
+	host.requireCloseCode(0, localCopy)
+	host.requireCloseCode(yjs.CloseUnordered, update.Merge(localCopy, extendMarkers(localCopy, 2)))
 }
 
 // extendMarkers returns excess collected operations after each range of the marker in content.

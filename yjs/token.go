@@ -28,12 +28,25 @@ func applyToken(object roomd.Object, socket roomd.Socket, request *roomd.Request
 	switch access, reason, err := d.authorizeRequest(object, request); {
 	case err != nil:
 		return err
+	case access == NoAccess && c.hasSentToken && c.awaitsSyncStep2: // The provider may have queued this token before that of its handshake.
+		return c.Close(roomd.CloseTryAgainLater, "yjs: a second token in the handshake was refused; reconnect with a current one")
 	case access == NoAccess:
 		return c.denyAccess(CloseForbidden, reason)
+	case c.phase == phaseOpen && !c.hasSentToken:
+		return c.setHandshakeAccess(object, min(access, ReadWrite))
 	case min(access, ReadWrite) != c.access:
 		return assignCloseCode(d.changeAccess(object, c, min(access, ReadWrite)))
 	}
 	return c.sendScope()
+}
+
+// setHandshakeAccess replaces the access of the URL's token, under which nothing has been stored. The token message follows.
+func (c client) setHandshakeAccess(object roomd.Object, access Access) (err error) {
+	if c.access = access; access != ReadWrite {
+		c.requirement = requiresNothing
+		_, err = takeEarlyUpdates(object, c.ID())
+	}
+	return errors.Join(err, c.saveAttachment())
 }
 
 // changeAccess closes c if only a new handshake can make its provider's count of unsynced changes right again.

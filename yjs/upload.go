@@ -24,7 +24,7 @@ type upload struct {
 // beginUpload writes the first part of an admitted update.
 func (d *document) beginUpload(object roomd.Object, author client, received, admitted update.Update) error {
 	wasCompacting := d.store.IsCompactionDue()
-	begin := func() error { return d.store.BeginUpload(object.Storage(), admitted) }
+	begin := func() error { return d.store.BeginUpload(object, admitted) }
 	if err := docstore.WriteAdmitted(object, admitted, begin); err != nil {
 		return err
 	}

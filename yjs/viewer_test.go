@@ -77,3 +77,14 @@ func TestViewersGetTheirAnswersWhenTheNextSearchMayStart(t *testing.T) {
 		assert.True(t, withOwnEdit.IsOpen() && withLoser.IsOpen())
 	}
 }
+
+func TestQueuedSyncStep2OfAViewerDoesNotConfirmItsIgnoredEdits(t *testing.T) {
+	for name, edit := range map[string][]byte{"insertion": encodeInsertion(2, 0, "a"), "deletion": encodeDeletion(1, 0, 1)} {
+		room := roomtest.New(t, documentType)
+		room.SendRequest(roomd.Request{Method: http.MethodPost, Body: encodeInsertion(1, 0, "text")})
+		socket := room.ConnectWith(roomd.Request{Claims: []byte(`{"role":"viewer"}`)})
+		viewer := connectProvider(t, socket, hocuspocus, decodeUpdate(t, fetchCopy(room)), decodeUpdate(t, edit))
+		viewer.sendMessage(message.SyncStep2, []byte(emptyUpdate))
+		assert.Equal(t, []message.Type{message.UpdateRejected}, viewer.handleMessages(), name)
+	}
+}

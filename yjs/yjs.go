@@ -58,7 +58,7 @@ type Options struct {
 	// format of Y.applyUpdate, and may repeat content that the document has. author is zero unless a socket sent it and is still open.
 	// A call of [ApplyUpdate] on the same document runs OnUpdate again.
 	//
-	// The application shares the document's storage. These keys are reserved: "a", "c", "h" and "m"; "e" followed
+	// The application shares the document's storage. These keys are reserved: "m", whose change fails the turn; "e" followed
 	// by a socket ID; "x" followed by a subject; those that start with "yjs:"; and those that start with "b" or "l" and end with a byte below 8.
 	OnUpdate func(document roomd.Object, author roomd.Socket, update []byte) error
 

@@ -34,6 +34,32 @@ test("forceSync makes the acknowledgment of one edit confirm the next", (t) => {
   assert.equal(provider.hasUnsyncedChanges, false);
 });
 
+test("authenticate() after a failed token fetch makes the acknowledgment of one edit confirm the next", async (t) => {
+  const tokens = [() => Promise.reject(new Error("offline")), () => "token"];
+  const { provider, text, acknowledgeUpdate } = createProvider(t, { token: () => tokens.shift()() });
+  provider.configuration.websocketProvider.status = "connected";
+  provider.authenticatedHandler("read-write");
+  text.insert(0, "first");
+  text.insert(0, "second");
+  await provider.sendToken();
+  await provider.authenticate();
+  acknowledgeUpdate();
+  assert.equal(provider.hasUnsyncedChanges, false);
+});
+
+test("a provider takes the acknowledgments of one that it has replaced", (t) => {
+  const { provider, text } = createProvider(t);
+  const { websocketProvider } = provider.configuration;
+  text.insert(0, "first");
+  provider.destroy();
+  const successor = new HocuspocusProvider({ websocketProvider, name: "a", awareness: null });
+  t.after(() => successor.destroy());
+  successor.attach();
+  successor.startSync();
+  websocketProvider.onMessage({ data: Uint8Array.of(1, "a".charCodeAt(0), 8, 1) });
+  assert.deepEqual([successor.synced, successor.hasUnsyncedChanges], [true, false]);
+});
+
 test("with flushDelay, a handshake's acknowledgment confirms an edit that has not been sent", (t) => {
   const { provider, text, messages, acknowledgeUpdate } = createProvider(t, { flushDelay: 60_000 });
   text.insert(0, "first");

@@ -13,7 +13,11 @@ import (
 // A mark is the number of operations and the number of deleted ones. Both only grow, so a document that
 // still has this mark is that version, and the first Read after a wake need not search it. A change
 // invalidates the mark without a write, even on a host of a release that does not know the key.
-const cleanMarkKey = "c"
+const (
+	cleanMarkKey = "yjs:clean"
+	// legacyCleanMarkKey is that of releases up to 0.6.0. It is only read, because the application can have a value there.
+	legacyCleanMarkKey = "c"
+)
 
 func computeCleanMark(content update.Update) []byte {
 	var operationCount, deletedCount uint64
@@ -28,6 +32,9 @@ func computeCleanMark(content update.Update) []byte {
 
 func hasCleanMark(storage roomd.Storage, content update.Update) (bool, error) {
 	mark, err := storage.Get(cleanMarkKey)
+	if mark == nil && err == nil {
+		mark, err = storage.Get(legacyCleanMarkKey)
+	}
 	return bytes.Equal(mark, computeCleanMark(content)), err
 }
 

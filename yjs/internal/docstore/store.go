@@ -23,9 +23,11 @@ const (
 	// blockKeyPrefix starts every block's key, because a client ID has at most 53 bits.
 	blockKeyPrefix = blockPrefix + "\x00"
 	// hiddenKey holds the bounds of the log keys of an update that is not completely written.
-	hiddenKey = "h"
-	// digestKey holds the SHA-256 of that update. Earlier releases store its author's socket ID there.
-	digestKey = "a"
+	hiddenKey = "yjs:upload-bounds"
+	// legacyHiddenKey takes its place below stored format 7. The application can have a value there too.
+	legacyHiddenKey = "h"
+	// digestKey holds the SHA-256 of that update. An upload that release 0.6.0 began has none, and so starts again.
+	digestKey = "yjs:upload-digest"
 )
 
 const (
@@ -72,13 +74,15 @@ type Store struct {
 // If keepDeleted is set, the Store never discards content.
 func Open(storage roomd.Storage, keepDeleted bool) (*Store, error) {
 	s := Store{keepDeleted: keepDeleted}
-	bounds, err := storage.Get(hiddenKey)
-	if err != nil {
-		return nil, err
-	}
-	if len(bounds) == 2*logKeySize && bounds[0] == logPrefix[0] && bounds[logKeySize] == logPrefix[0] {
-		s.upload.hidden = roomd.Range{Start: string(bounds[:len(bounds)/2]), End: string(bounds[len(bounds)/2:])}
-		s.position = parseKey(s.upload.hidden.End, 0)
+	for _, key := range []string{legacyHiddenKey, hiddenKey} {
+		bounds, err := storage.Get(key)
+		if err != nil {
+			return nil, err
+		}
+		if len(bounds) == 2*logKeySize && bounds[0] == logPrefix[0] && bounds[logKeySize] == logPrefix[0] {
+			s.upload = upload{hidden: roomd.Range{Start: string(bounds[:logKeySize]), End: string(bounds[logKeySize:])}, boundsKey: key}
+			s.position = parseKey(s.upload.hidden.End, 0)
+		}
 	}
 	lastKey, err := findRecordKey(storage, roomd.Range{Prefix: logPrefix, Reverse: true})
 	if lastKey != "" {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
 )
 
@@ -15,8 +16,9 @@ const uploadStepSize = 4 << 20
 
 // upload is an update that is being written. The zero value means that there is none.
 type upload struct {
-	// hidden selects its log keys. No other field is set if another instance began the upload.
+	// hidden selects its log keys. They are stored under boundsKey. No other field is set if another instance began the upload.
 	hidden    roomd.Range
+	boundsKey string
 	changes   update.Update
 	unwritten []record
 }
@@ -28,13 +30,19 @@ func (s *Store) IsUploading() bool { return s.upload.hidden.End != "" }
 
 // BeginUpload starts to store an update above MaxAppendSize, of which Read sees nothing until FinishUpload.
 // It resumes an interrupted upload of the same update, and aborts that of any other.
-func (s *Store) BeginUpload(storage roomd.Storage, u update.Update) error {
-	digest := computeDigest(u)
+func (s *Store) BeginUpload(object roomd.Object, u update.Update) error {
+	storage, digest, boundsKey := object.Storage(), computeDigest(u), hiddenKey
+	if format, err := object.StoredFormat(); err != nil {
+		return err
+	} else if format < int(protocol.Format7) {
+		boundsKey = legacyHiddenKey
+	}
 	lastWrittenKey, err := s.findResumptionKey(storage, digest)
 	switch {
 	case err != nil:
 	case lastWrittenKey != "":
 		s.position = parseKey(s.upload.hidden.Start, 0) - 1 // allocateRecords repeats its keys.
+		boundsKey = s.upload.boundsKey
 	case s.IsUploading():
 		err = s.AbortUpload(storage)
 	}
@@ -47,8 +55,8 @@ func (s *Store) BeginUpload(storage roomd.Storage, u update.Update) error {
 	records := slices.DeleteFunc(s.allocateRecords(u), func(r record) bool { return r.key <= lastWrittenKey })
 	s.position++
 	hidden.End = formatKey(logPrefix, s.position)
-	s.upload = upload{hidden: hidden, changes: u, unwritten: records}
-	return errors.Join(storage.Put(hiddenKey, []byte(hidden.Start+hidden.End)), storage.Put(digestKey, digest))
+	s.upload = upload{hidden: hidden, boundsKey: boundsKey, changes: u, unwritten: records}
+	return errors.Join(storage.Put(boundsKey, []byte(hidden.Start+hidden.End)), storage.Put(digestKey, digest))
 }
 
 // computeDigest covers the content of u, and its division into records.
@@ -107,6 +115,7 @@ func (s *Store) AbortUpload(storage roomd.Storage) error {
 }
 
 func (s *Store) endUpload(storage roomd.Storage) error {
+	boundsKey := s.upload.boundsKey
 	s.upload = upload{}
-	return errors.Join(storage.Delete(hiddenKey), storage.Delete(digestKey))
+	return errors.Join(storage.Delete(boundsKey), storage.Delete(digestKey))
 }
