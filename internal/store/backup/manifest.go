@@ -56,6 +56,8 @@ type shardProgress struct {
 	BaseTimes []time.Time `json:"base_times"`
 	Gaps      []Gap       `json:"gaps,omitempty"`
 	Omissions []Omission  `json:"omissions,omitempty"`
+	// PostponedErasures has the erased rooms whose last state may be from before their erasure, because the snapshots omit them.
+	PostponedErasures []protocol.RoomID `json:"postponed_erasures,omitempty"`
 }
 
 // Gap is a period in which a shard may have changed, and its latest state in the backup is older than maxStateAge.

@@ -17,8 +17,11 @@ const erasurePollInterval = 500 * time.Millisecond
 //
 // Invariant: a room's cutoff is the time of a snapshot that was requested after its erasure was read. That state lacks
 // whatever the room had deleted before. For example, a room that was pruned has no state then, so it leaves no key at all.
+// If that snapshot omits the room, its last state is older, and is all that a restore could use. Its erasure is repeated once it has another.
 type erasurePlan struct {
 	cutoffs map[roomHash]time.Time
+	// omittedRooms has the erased rooms that the snapshot of their cutoff omits.
+	omittedRooms []protocol.RoomID
 	// nextErasure becomes that of the manifest.
 	nextErasure protocol.Epoch
 	// firstTimes has the time of the first version of each erased room that the segments have, and keptTimes that of its state.
@@ -28,6 +31,14 @@ type erasurePlan struct {
 // getCutoff returns the zero time for a room that is not erased.
 func (p *erasurePlan) getCutoff(room protocol.RoomID) time.Time { return p.cutoffs[hashRoom(room)] }
 
+// setCutoff selects the last snapshot of progress for the room with hash.
+func (p *erasurePlan) setCutoff(hash roomHash, progress *shardProgress) {
+	p.cutoffs[hash] = progress.VersionTime
+	if room, isOmitted := progress.findOmittedRoom(hash); isOmitted && !slices.Contains(p.omittedRooms, room) {
+		p.omittedRooms = append(p.omittedRooms, room)
+	}
+}
+
 // runErasures applies the erasure log to the directory, until ctx ends or a segment is damaged.
 func (r *recorder) runErasures(ctx context.Context) error {
 	for delay := time.Duration(0); waitFor(ctx, delay) == nil; {
@@ -36,8 +47,9 @@ func (r *recorder) runErasures(ctx context.Context) error {
 			continue
 		}
 		// The snapshots report an unavailable cluster, and erase waits for this backup.
-		erasures, err := r.readErasures(ctx, r.directory.copyManifest().NextErasure)
-		if err != nil || len(erasures) == 0 {
+		current := r.directory.copyManifest()
+		erasures, err := r.readErasures(ctx, current.NextErasure)
+		if erasures = append(current.listDueErasures(), erasures...); err != nil || len(erasures) == 0 {
 			continue
 		}
 		merge, err := r.planErasures(ctx, erasures)
@@ -53,6 +65,28 @@ func (r *recorder) runErasures(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// listDueErasures returns the postponed erasures whose rooms are no longer omitted. They have no number.
+func (m *manifest) listDueErasures() (erasures []erasure) {
+	for index := range m.Shards {
+		for _, room := range m.Shards[index].PostponedErasures {
+			if _, isOmitted := m.Shards[index].findOmittedRoom(hashRoom(room)); !isOmitted {
+				erasures = append(erasures, erasure{shard: protocol.ShardID(index + 1), room: hashRoom(room)})
+			}
+		}
+	}
+	return erasures
+}
+
+// findOmittedRoom returns the ID of the room with hash, if the shard's last snapshot omits it.
+func (p *shardProgress) findOmittedRoom(hash roomHash) (room protocol.RoomID, isOmitted bool) {
+	for _, omission := range p.Omissions {
+		if omission.End.IsZero() && hashRoom(omission.Room) == hash {
+			return omission.Room, true
+		}
+	}
+	return "", false
 }
 
 // planErasures waits for a new snapshot of each erased room, and reserves the segments up to those. It fails only if ctx ends.
@@ -73,7 +107,7 @@ func (r *recorder) planErasures(ctx context.Context, erasures []erasure) (*merge
 			if !progress.RequestTime.After(readTime) {
 				return false
 			}
-			plan.cutoffs[e.room] = progress.VersionTime
+			plan.setCutoff(e.room, progress)
 			if progress.VersionTime.After(lastCutoff) {
 				lastCutoff = progress.VersionTime
 			}
@@ -157,16 +191,24 @@ func (p *erasurePlan) configureReplay(versions *replay) {
 
 // updateManifest records the times to which a surviving room can no longer be restored, and drops the IDs of the other rooms.
 func (p *erasurePlan) updateManifest(m *manifest) {
-	m.NextErasure = p.nextErasure
+	m.NextErasure = max(m.NextErasure, p.nextErasure)
 	for index := range m.Shards {
+		m.Shards[index].PostponedErasures = slices.DeleteFunc(slices.Clone(m.Shards[index].PostponedErasures), func(room protocol.RoomID) bool {
+			return !p.getCutoff(room).IsZero()
+		})
 		m.Shards[index].Omissions = slices.DeleteFunc(slices.Clone(m.Shards[index].Omissions), func(o Omission) bool {
 			_, isKept := p.keptTimes[o.Room]
 			return !isKept && !o.End.IsZero() && !o.End.After(p.getCutoff(o.Room))
 		})
 	}
+	for _, room := range p.omittedRooms {
+		progress := m.getShardProgress(room)
+		progress.PostponedErasures = append(progress.PostponedErasures, room)
+	}
 	for room, keptTime := range p.keptTimes {
 		if firstTime, progress := p.firstTimes[room], m.getShardProgress(room); firstTime.Before(keptTime) {
-			progress.Omissions = append(progress.Omissions, Omission{Room: room, Start: firstTime.Add(-maxStateAge), End: keptTime, IsErased: true})
+			start := firstTime.Add(-maxStateAge - time.Nanosecond) // The omission contains firstTime itself.
+			progress.Omissions = append(progress.Omissions, Omission{Room: room, Start: start, End: keptTime, IsErased: true})
 		}
 	}
 }

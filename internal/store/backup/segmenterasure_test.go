@@ -59,5 +59,28 @@ func TestErasureDropsOnlyTheEarlierVersionsOfItsRooms(t *testing.T) {
 	require.Equal(t, []string{"t/live kept", "t/other kept"}, listKeys(2))
 	require.Equal(t, []string{"t/live kept", "t/live later", "t/other kept"}, listKeys(5))
 	require.EqualValues(t, 8, saved.NextErasure)
-	require.Equal(t, []Omission{{Room: "t/live", Start: getTime(1).Add(-maxStateAge), End: getTime(2), IsErased: true}}, saved.Shards[0].Omissions)
+	expectedStart := getTime(1).Add(-maxStateAge - time.Nanosecond)
+	require.Equal(t, []Omission{{Room: "t/live", Start: expectedStart, End: getTime(2), IsErased: true}}, saved.Shards[0].Omissions)
+	require.True(t, saved.Shards[0].Omissions[0].containsTime(getTime(1)), "a restore to the time of the erased version must name the room")
+}
+
+func TestErasureOfAnOmittedRoomIsRepeatedAfterItsNextVersion(t *testing.T) {
+	const room, otherRoom = "t/restoring", "t/other"
+	m := &manifest{Shards: []shardProgress{{VersionTime: time.Unix(1e9, 0), Omissions: []Omission{{Room: room}}}}}
+	applyErasures := func(nextErasure protocol.Epoch, rooms ...protocol.RoomID) {
+		plan := &erasurePlan{cutoffs: map[roomHash]time.Time{}, nextErasure: nextErasure}
+		for _, erased := range rooms {
+			plan.setCutoff(hashRoom(erased), &m.Shards[0])
+		}
+		plan.updateManifest(m)
+	}
+	applyErasures(8, room, otherRoom)
+	require.EqualValues(t, 8, m.NextErasure, "the erasures of other rooms must not wait")
+	require.Empty(t, m.listDueErasures())
+
+	m.Shards[0].updateOmissions(snapshotRooms{}, time.Unix(2e9, 0))
+	require.Equal(t, []erasure{{shard: 1, room: hashRoom(room)}}, m.listDueErasures())
+	applyErasures(1, room)
+	require.Empty(t, m.listDueErasures())
+	require.EqualValues(t, 8, m.NextErasure)
 }
