@@ -72,9 +72,36 @@ const DeletedChildKeyPrefix = "a\x0f"
 // whether it is the record of the room, of the root, of a deletion, a revocation or a session,
 // the last task ID, the counters of its messages, or the timer of a session's expiry.
 func IsVisitKey(key []byte) bool {
-	const timerKindIndex, sessionExpiryKind = 9, 2
 	return string(key) == "a" || string(key) == RootRecordKey || string(key) == LastTaskIDKey || string(key) == MessageStateKey ||
 		IsRevocationKey(key) || IsDeletionKey(key) || bytes.HasPrefix(key, []byte(DeletedChildKeyPrefix)) ||
-		bytes.HasPrefix(key, []byte(SessionKeyPrefix)) ||
-		len(key) > timerKindIndex && key[0] == 'b' && key[timerKindIndex] == sessionExpiryKind
+		bytes.HasPrefix(key, []byte(SessionKeyPrefix)) || getTimerKind(key) == TimerSessionExpiry
+}
+
+// IsBookkeepingKey reports whether key can outlast the deletion of a room's root: whether it is no part of an object, a
+// socket or an alarm. Unlike those of [IsVisitKey], the keys of messages and tasks keep the room from being pruned.
+func IsBookkeepingKey(key []byte) bool {
+	kind := getTimerKind(key)
+	return IsVisitKey(key) || IsMessageKey(key) || bytes.HasPrefix(key, []byte(TaskKeyPrefix)) ||
+		kind == TimerTaskCheck || kind == TimerMessageCheck || kind == TimerReceiptSweep
+}
+
+// IsSuspensionKey reports whether key is the timer of a suspended socket.
+func IsSuspensionKey(key []byte) bool { return getTimerKind(key) == TimerSuspension }
+
+// The kinds of the engine's timers that are recognized outside of it.
+const (
+	TimerSessionExpiry = 2
+	TimerTaskCheck     = 3
+	TimerMessageCheck  = 6
+	TimerReceiptSweep  = 7
+	TimerSuspension    = 8
+)
+
+// getTimerKind returns zero if key is no timer.
+func getTimerKind(key []byte) byte {
+	const kindIndex = 9
+	if len(key) <= kindIndex || key[0] != 'b' {
+		return 0
+	}
+	return key[kindIndex]
 }

@@ -164,7 +164,7 @@ func printErasure(c *adminCommand, room protocol.RoomID, existed bool, erasure b
 			c.printProgress("Stopped continuous backups: %d. Each keeps the data until it runs again.", count)
 		}
 		if !erasure.IsIDErased {
-			c.printProgress("The room still exists, so its ID stays.")
+			c.printProgress("The room still exists, so its ID stays. If it has deleted itself, repeat the command 2 minutes after its last message or task.")
 		}
 	}
 	switch {

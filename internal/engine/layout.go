@@ -17,7 +17,7 @@ import (
 const layoutVersion = 1
 
 // The key space of a room. The room record sorts first and is read first, so its
-// read-ahead loads the whole of a small room. [app.IsObjectKey] and [app.IsVisitKey] depend on these prefixes.
+// read-ahead loads the whole of a small room. [app.IsObjectKey] and [app.IsBookkeepingKey] depend on these prefixes.
 const (
 	roomKey      = app.RoomRecordKey // roomRecord
 	timerPrefix  = "b"               // + time + kind + subject: see timer

@@ -12,7 +12,7 @@ const unreadableRoomRetryDelay = time.Minute
 // alwaysDue is the time of a timer that no clock can delay.
 const alwaysDue = 1
 
-// timerKind is part of the key layout.
+// timerKind is part of the key layout. [app.TimerSessionExpiry] and the constants after it repeat some values.
 type timerKind byte
 
 const (

@@ -126,7 +126,7 @@ func (e *Export) fillChangeReply(reply *protocol.ExportReply) error {
 				continue
 			}
 			if e.request.Content == protocol.ExportChanges {
-				hasContent, err := e.checkContent(room, app.IsVisitKey)
+				hasContent, err := e.checkContent(room, app.IsBookkeepingKey)
 				if err != nil {
 					return err
 				}

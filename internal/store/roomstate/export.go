@@ -172,7 +172,7 @@ func (e *Export) fillReply(reply *protocol.ExportReply) error {
 
 // listRoom omits a room that has only the records that outlive its deletion.
 func (e *Export) listRoom(room exportedRoom, reply *protocol.ExportReply) error {
-	hasContent, err := e.checkContent(room, func(key []byte) bool { return app.IsVisitKey(key) && string(key) != app.RootRecordKey })
+	hasContent, err := e.checkContent(room, func(key []byte) bool { return app.IsBookkeepingKey(key) && string(key) != app.RootRecordKey })
 	if hasContent {
 		e.listedCount++
 		reply.Summaries = append(reply.Summaries, protocol.RoomSummary{Room: room.id})

@@ -13,6 +13,8 @@ import (
 func TestListOmitsARoomThatHasDeletedItsRoot(t *testing.T) {
 	f, roomRecord := openFixture(t, vfs.NewMem(), 1), protocol.Write{Key: []byte("a"), Value: []byte("record")}
 	f.createRoom(1, "t/deleted", roomRecord)
+	f.createRoom(1, "t/deleted-by-a-message", roomRecord, protocol.Write{Key: []byte(app.ReceiptKeyPrefix + "t/sender")},
+		protocol.Write{Key: append([]byte("b12345678"), app.TimerReceiptSweep)}, protocol.Write{Key: []byte(app.TaskKeyPrefix + "1")})
 	f.createRoom(1, "t/kept", roomRecord, protocol.Write{Key: []byte(app.RootRecordKey), Value: []byte("value")})
 	for _, state := range []string{"in memory", "after a checkpoint"} {
 		export, err := f.machine.OpenExport(&protocol.ExportRequest{Shard: 1, Content: protocol.ExportIDs, MaxRooms: 10})
