@@ -50,3 +50,18 @@ The first part of a room deleted its keys, so a killed `restore --overwrite` cou
 | **An undo copy in the room's own key space** | Chosen. It needs no change to stores, and costs nothing for a room of one part |
 
 `TestInterruptedOverwriteKeepsThePreviousContent` interrupts a restore at each request, and then a second restore or an abort at each request.
+
+## Messages during a restore
+
+A restored room runs its close events and alarms at once. Their messages created rooms that the restore had not reached, which it then skipped. These options were reasoned, and the last was built.
+
+| Option | Verdict |
+|---|---|
+| Start the hosts after the restore | It is only a procedure, and does not help `--overwrite` in a serving cluster. |
+| Acquire all rooms of the file first | A killed command would leave millions of rooms unavailable instead of 512, and each room would cost another command. |
+| Shards refuse to create rooms meanwhile | Restoring one deleted room would stop every new room of a serving cluster. |
+| Keep restored rooms from running until the end | It needs a second pass, and a killed command would lose their alarms. |
+| **Restored rooms withhold their messages** | Only they wait, and they serve clients meanwhile. |
+
+The view records the unfinished restore, because hosts learn of its end without polling, and `status` can report it. Each restored header names the view in which the restore began,
+so a host with an older view waits too. The record has no timeout: the repetition of an interrupted command must still find the remaining rooms absent.

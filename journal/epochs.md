@@ -56,3 +56,25 @@ And I removed the limit on the counter at every format, although [format 5 still
 
 The test of a replica without state passed only because the clock had advanced. With the store's clock an hour behind, the epoch fell: such a replica still knows its last recovery from its ID,
 so it seemed to have that recovery's epochs. Only the history in its stored position counts now. See `TestRecoveryOfAReplicaWithoutStateExceedsTheNumberThatOnlyHostsKnow`.
+
+## The first epoch of a cluster
+
+Raising the tombstones at `restore` left the time between `init` and that command, in which a room repeated the lost cluster's numbers. Short epochs were not worth that, so from format 7 on every new cluster starts at a clock epoch.
+
+| Option, all reasoned | Verdict |
+|---|---|
+| `init` raises the tombstones | A gateway that already runs can create a room first. Each room would also carry a provenance. |
+| Each host reads its clock for a new room | One host whose clock is ahead would break the assumption, and there are hundreds. |
+| **The second view has the epoch, and each acquisition names it as a minimum** | No host is a member before that view. It costs 8 bytes per acquisition. |
+
+Upgraded clusters keep their counted epochs, so half of the simulator's seeds have each kind. What remains is the proof above, and the time below format 6, in which a host of 0.5.0 must be able to take over.
+
+## Recording a rewind
+
+A message that is pending in a rewound state may have been delivered by the lost history. Release 0.6.0 recognized that by a step of over 65,536 epochs, but raising a room that a backup lacks takes the same step, and so does an aborted restore.
+
+Recording those two exceptions would have kept the inference, and the next such operation would have repeated the bug. So the three things that rewind a room record it instead:
+a restore in `LastRestore`, and a forced recovery and a host that skips a lost epoch in `Provenance.RewindEpoch`.
+
+That field needs no new format. Release 0.6.0 ignores it, and drops it whenever it edits the record, so a recovery by that release cannot leave a stale value.
+Such a recovery recorded only that the shard has had one. For the rooms that it fenced, the size of the step therefore still decides, until their next recovery.

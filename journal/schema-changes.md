@@ -90,4 +90,3 @@ The script that showed the first problem, a rolling restart with a 20 MB room, p
 - `rollout start` cannot know whether a `RevertStep` is correct, or was written for an earlier schema.
 - The migrations after `rollout start` are paced only like the constructions after any move. They closed no socket here, but raise the latency of edits while the stores are saturated.
 - `check` knows nothing of steps, so it reports a long conversion as a violation of the pause limit. Clients cannot observe steps, and the whiteboard, whose histories it checks, has no `MigrateStep`. docs/benchmarking.md states that limit.
-- A restored room with the higher schema is tracked only once it has been used.

@@ -159,7 +159,12 @@ func TestTaskOfARoomThatIsAboutToMoveStartsOnce(t *testing.T) {
 		"failed move": {func(*apptest.Host) {}, true},
 		"move":        {(*apptest.Host).MoveRoom, true},
 		"crash":       {(*apptest.Host).CrashRoom, true},
-		"restore":     {func(host *apptest.Host) { host.Epoch += 1_000_000; host.CrashRoom() }, false},
+		"restore": {func(host *apptest.Host) {
+			host.Epoch += 1_000_000
+			host.History = &protocol.RoomHistory{RestoreEpoch: host.Epoch}
+			host.CrashRoom()
+		}, false},
+		"restore of other rooms": {func(host *apptest.Host) { host.Epoch = protocol.MinClockEpoch; host.CrashRoom() }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			host := newEmittingHost(func(roomd.Task) error { return nil })

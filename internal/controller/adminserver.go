@@ -104,6 +104,10 @@ func (call *adminCall) OnMessage(l *link.Link, message protocol.Message) {
 		})
 	case admin.FinishRollout.Name:
 		dispatchRolloutEdit(call, admin.FinishRollout, request.Body, func(d *draft, _ struct{}, wallTime time.Time) error { return d.finishRollout(wallTime) })
+	case admin.BeginRestore.Name:
+		dispatchEdit(call, admin.BeginRestore, request.Body, (*draft).beginRestore)
+	case admin.EndRestore.Name:
+		dispatchEdit(call, admin.EndRestore, request.Body, (*draft).endRestore)
 	case admin.Decommission.Name:
 		dispatchEdit(call, admin.Decommission, request.Body, func(d *draft, request admin.NodeRequest) (admin.DecommissionProgress, error) {
 			return d.decommissionStore(request, call.election.term.decommissioned)

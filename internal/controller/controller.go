@@ -58,6 +58,8 @@ type Config struct {
 	StoreReplaceDelay time.Duration
 	// DisableLoadShedding stops the controller from moving rooms to balance load.
 	DisableLoadShedding bool
+	// StartsWithCountedEpochs gives a new cluster the epochs of one that an earlier release has created. Only the simulator sets it.
+	StartsWithCountedEpochs bool
 }
 
 // DefaultConfig returns the default tuning values.

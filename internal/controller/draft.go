@@ -25,7 +25,7 @@ func newDraft(cluster *clusterState, config *Config) *draft {
 	return &draft{
 		ViewDelta: protocol.ViewDelta{
 			Cluster: cluster.view.Cluster, Version: cluster.view.Version + 1,
-			Format: cluster.view.Format, HasHostWindows: cluster.view.HasHostWindows,
+			Format: cluster.view.Format, HasHostWindows: cluster.view.HasHostWindows, Restores: cluster.view.Restores,
 		},
 		cluster: cluster, config: config,
 		changed: make(map[*peer]*protocol.Member), evictionReasons: make(map[*peer]string),

@@ -71,7 +71,8 @@ func (c *Controller) reconcileView(t *term) {
 			}
 		})
 	}
-	hasSameHeader := !d.hasExpiredType && d.Format == c.cluster.view.Format && d.HasHostWindows == c.cluster.view.HasHostWindows
+	hasSameHeader := !d.hasExpiredType && d.Format == c.cluster.view.Format && d.HasHostWindows == c.cluster.view.HasHostWindows &&
+		d.Restores == c.cluster.view.Restores
 	if d.IsEmpty() && hasSameHeader && t.GetStoredVersion()+1 == d.Version {
 		finishEdits(d.edits, nil)
 		return

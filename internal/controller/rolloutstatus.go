@@ -56,6 +56,9 @@ func (c *clusterState) describeBuilds(status *admin.Status) {
 	}
 	description := describeRollout(rollout)
 	description.RoomsLeft = c.countRoomsLeft(rollout)
+	if rollout.TracksRooms() {
+		description.RegularSchemas = c.view.GetRegularSchemas()
+	}
 	status.Rollout = &description
 	hasRoomsLeft := description.RoomsLeft != nil && *description.RoomsLeft > 0
 	switch {

@@ -55,6 +55,10 @@ func (c *clusterState) describeCluster(status *admin.Status) {
 		status.Problems = slices.Concat(listServiceProblems(c.peers.all), status.Problems, listShardProblems(status.Shards), c.listHistoryProblems())
 		status.Problems = append(status.Problems, c.listGrowthProblems(status.Shards)...)
 		status.Problems = append(status.Problems, c.listQuarantineProblems(status.Shards)...)
+		if beginView := c.view.Restores.BeginView; beginView != 0 {
+			status.UnfinishedRestore = &admin.Restore{BeginView: beginView}
+			status.Problems = append(status.Problems, unfinishedRestoreProblem)
+		}
 		describeIsolation(status, c.view.IsolatedRooms)
 		c.describeBuilds(status)
 	}

@@ -83,6 +83,7 @@ func (t *term) planView(d *draft, now env.Instant, wallTime time.Time) {
 		d.updateWeights()
 	}
 	t.formatUpgrade.updateFormat(d, now)
+	d.chooseFirstEpoch(wallTime)
 	d.updateHostWindows()
 	d.listChangedMembers(&t.removals)
 	t.absentTypes = d.recordRoomTypes(t.absentTypes, now)

@@ -92,6 +92,10 @@ func (r *room) closeSuspendedSocket(key string) {
 
 // disconnectStream closes one socket of the streams that event ends, or suspends several.
 func (r *room) disconnectStream(event *app.Event) {
+	if event.Gateway == protocol.SuspensionStream.Gateway {
+		r.closeSocketWithoutSession()
+		return
+	}
 	suspensionCount := 0
 	gatewayPrefix := socketPrefix + encodeUint64(uint64(event.Gateway))
 	end := getPrefixEnd(gatewayPrefix + encodeUint64(uint64(event.Stream)))
@@ -113,6 +117,18 @@ func (r *room) disconnectStream(event *app.Event) {
 		}
 	}
 	delete(r.lastSuspendedKeys, event.Gateway)
+}
+
+// closeSocketWithoutSession closes the first suspended socket whose session a restore or a forced recovery has deleted.
+func (r *room) closeSocketWithoutSession() {
+	for key := range r.scanPrefix(timerPrefix) {
+		if suspension := parseTimerKey(key); suspension.kind == timerSuspension {
+			if socket := r.findSocket(parseSocketKey(suspension.subject)); socket != nil && !socket.canResume() {
+				socket.removeRecord(connectionLostStatus)
+				return
+			}
+		}
+	}
 }
 
 // tryReplay continues the socket of a resume with a cursor, and reports whether it has. The old connection may still seem open.

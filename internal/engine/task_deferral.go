@@ -11,13 +11,9 @@ import (
 //
 // The function still runs at most once: the turn that starts it also clears the record's deferralEpoch,
 // and a task runs only after its turn has committed.
-const (
-	// taskDeferralDelay is the time in which a move normally completes.
-	taskDeferralDelay = 250 * time.Millisecond
-	// maxDeferralEpochs bounds the owners between a deferral and its start. A restore or a forced recovery raises
-	// the epoch by far more. The lost history may have run the task, so it is then reported as interrupted.
-	maxDeferralEpochs = 16
-)
+
+// taskDeferralDelay is the time in which a move normally completes.
+const taskDeferralDelay = 250 * time.Millisecond
 
 // shouldDeferTask is false while another task runs, because the room waits for that anyway.
 func (r *room) shouldDeferTask() bool {
@@ -39,12 +35,12 @@ func (r *room) rescheduleTaskCheck(delay time.Duration) {
 }
 
 // startOrReportTask handles a stored task that is not running. It starts one that was deferred,
-// if its object and function still exist, and reports any other as interrupted.
+// if its object and function still exist and no lost history can have run it, and reports any other as interrupted.
 func (r *room) startOrReportTask(id uint64) error {
 	var task taskRecord
 	r.readRecord(getTaskKey(id), &task)
 	isStarted := false
-	if task.deferralEpoch != 0 && uint64(r.config.Epoch)-task.deferralEpoch <= maxDeferralEpochs {
+	if task.deferralEpoch != 0 && !r.turn.history.WasRewoundSince(protocol.Epoch(task.deferralEpoch), r.config.Epoch) {
 		err := r.callObject(task.objectPrefix, func(_ Handler, object Object) error {
 			isStarted = object.state.record.id == task.objectID && object.state.definition.Tasks[task.name] != nil
 			if isStarted {

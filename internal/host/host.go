@@ -217,6 +217,7 @@ func (h *Host) applyView(view *membership.View) {
 	h.mover.applyView(view)
 	h.updateDrain()
 	h.applyRollout(view)
+	h.offerWithheldMessages()
 }
 
 func (h *Host) handleTick() {

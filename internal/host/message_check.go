@@ -59,10 +59,10 @@ func (r *room) verifyDelivery(inbound *inboundDelivery) {
 
 // checkReceipt has the next settlement delete receipt if its sender stores no message that it covers. Otherwise a later sweep asks again.
 //
-// A restored sender can store messages without the flag in its header. Those are in doubt, and never run without a receipt.
+// An unfinished restore may still write a sender that stores such a message.
 func (r *room) checkReceipt(receipt app.MessageRef) {
 	m := r.ensureMessages()
-	if !m.inbox.startCheck(receipt.Peer) {
+	if r.isRestoreUnfinished() || !m.inbox.startCheck(receipt.Peer) {
 		return
 	}
 	finish := func(isObsolete bool) {

@@ -7,6 +7,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
 // messageRouter is the part of the messages between rooms that a host's rooms share.
@@ -18,6 +19,8 @@ type messageRouter struct {
 	inboxBytes, activationCount int
 	// copyCount counts the rooms with an incomingCopy.
 	copyCount int
+	// withholdingRooms has the rooms with withheld messages.
+	withholdingRooms slicesx.OrderedSet[*room]
 }
 
 // transmission is a delivery that has no reply yet.

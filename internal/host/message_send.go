@@ -28,16 +28,22 @@ func (m *roomMessages) countUnansweredMessages() (count int) {
 	for _, c := range m.channels {
 		count += c.CountMessages()
 	}
-	return count
+	return count + len(m.withheld)
 }
 
 // sendMessages takes messages whose turns have committed.
 func (r *room) sendMessages(messages []protocol.RoomMessage) {
+	r.host.metrics.pendingMessages.Add(float64(len(messages)))
+	if !r.withholdMessages(messages) {
+		r.addToChannels(messages)
+	}
+}
+
+func (r *room) addToChannels(messages []protocol.RoomMessage) {
 	m := r.ensureMessages()
 	if m.channels == nil {
 		m.channels = map[protocol.RoomID]*channel{}
 	}
-	r.host.metrics.pendingMessages.Add(float64(len(messages)))
 	for _, message := range messages {
 		c := m.channels[message.Receiver]
 		if c == nil {
@@ -66,11 +72,11 @@ func (c *channel) offerMessages() {
 			return
 		}
 	}
-	restoreEpoch := r.getHostState().LastRestore.Epoch
+	history := r.getHistory()
 	for message, previous := c.TakeOffer(); message != nil; message, previous = c.TakeOffer() {
 		c.peer.sendDelivery(transmission{c, message}, &protocol.MessageDelivery{
 			Message: *message, Previous: previous, SenderEpoch: r.header.Epoch, SenderCommitSeq: r.header.CommitSeq,
-			IsInDoubt: message.ID.IsInDoubt(r.header.Epoch, restoreEpoch), View: h.agent.View().Version,
+			IsInDoubt: history.WasRewoundSince(message.ID.Epoch, r.header.Epoch), View: h.agent.View().Version,
 		})
 	}
 }

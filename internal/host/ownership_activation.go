@@ -81,7 +81,7 @@ func (r *room) acquireOwnership(replace protocol.Incarnation) {
 	h := r.host
 	command := protocol.Command{
 		Operation: protocol.OpAcquire, Owner: h.agent.Incarnation(), View: h.agent.View().Version,
-		Activation: h.allocateActivation(), Replace: replace,
+		Activation: h.allocateActivation(), Replace: replace, NextEpoch: h.agent.View().Restores.FirstEpoch,
 	}
 	attachEpoch := r.getHighestAttachEpoch()
 	startTime := h.loop.Now()

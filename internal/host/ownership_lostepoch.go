@@ -34,7 +34,11 @@ func (r *room) getHighestAttachEpoch() (epoch protocol.Epoch) {
 func (r *room) skipLostEpochs(header *protocol.RoomHeader, lostEpoch protocol.Epoch) {
 	r.host.logger.Warn("a gateway has seen an epoch that the store has lost; closing the room's sockets",
 		"room", r.id, "acquired_epoch", header.Epoch, "lost_epoch", lostEpoch)
-	batch := protocol.Batch{Metadata: new(header.Metadata)}
+	rewound := *header
+	if r.host.storedFormat >= protocol.Format6 {
+		rewound.EditProvenance(func(provenance *protocol.Provenance) { provenance.RewindEpoch = header.Epoch })
+	}
+	batch := protocol.Batch{Metadata: &rewound.Metadata}
 	batch.Metadata.AlarmTime = earliestAlarmTime
 	for _, state := range header.Streams {
 		if !state.Ended {

@@ -85,7 +85,7 @@ func (h *RoomHeader) ApplyCommand(command *Command) {
 	case OpCommit:
 		h.ApplyBatch(&command.Batch)
 	case OpAcquire, OpTransfer:
-		h.Epoch++
+		h.Epoch = max(h.Epoch+1, command.NextEpoch)
 		h.Owner, h.OwnerView, h.Activation = command.Owner, command.View, command.Activation
 	case OpRestore:
 		h.raiseEpoch(command.NextEpoch)

@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/mabrook-studio/roomd/internal/protocol/wire"
+import (
+	"slices"
+
+	"github.com/mabrook-studio/roomd/internal/protocol/wire"
+)
 
 // LostPeriod is the time whose writes a forced recovery of a shard below [Format6] may have lost, in Unix milliseconds by the stores' clocks.
 type LostPeriod struct {
@@ -43,6 +47,27 @@ type RoomHistory struct {
 // HasForcedRecovery reports whether the room's shard has had one.
 func (h *RoomHistory) HasForcedRecovery() bool {
 	return len(h.LostPeriods) > 0 || h.Provenance.RecordedEpoch != 0
+}
+
+// maxCountedEpochStep bounds the changes of owner that a pending message or a deferred task is assumed to see.
+const maxCountedEpochStep = 1 << 16
+
+// WasRewoundSince reports whether the room, which now has currentEpoch, has lost commits that followed one of storedEpoch.
+// The lost history may have delivered a message that is pending again, or run a task that is deferred again.
+//
+// Invariant: whatever rewinds a room records that, because other operations raise an epoch just as far.
+// For example, an aborted restore leaves a room with a clock epoch and all of its commits.
+func (h *RoomHistory) WasRewoundSince(storedEpoch, currentEpoch Epoch) bool {
+	switch {
+	case h == nil:
+		return false
+	case storedEpoch < max(h.RestoreEpoch, h.Provenance.RewindEpoch):
+		return true
+	case h.Provenance.RecordedEpoch != 0 && h.Provenance.RewindEpoch == 0:
+		// Release 0.6.0 has recorded that the shard had a forced recovery, and not when.
+		return currentEpoch-storedEpoch > maxCountedEpochStep
+	}
+	return slices.ContainsFunc(h.LostPeriods, func(period LostPeriod) bool { return storedEpoch.GetPrefix() < period.EpochPrefix })
 }
 
 // GetRootRecord returns the part of the root's record that is outside the room's keys. A restore counts as a deletion.

@@ -18,9 +18,12 @@ type HostState struct {
 	// Only release 0.5.0 counts them.
 	ExtraAbortedGaps uint32
 	// HasPendingMessages says that the room stores messages for other rooms, which its next owner must deliver.
-	// A restore does not update it. It needs [Format6].
+	// A restore by release 0.6.0 does not update it. It needs [Format6].
 	HasPendingMessages bool
-	Replay             ReplayState
+	// HasTimers says that the room's instances have had timers since it woke, so its next owner must construct the root.
+	// It needs [Format6]. Release 0.6.0 ignores it.
+	HasTimers bool
+	Replay    ReplayState
 	// Spill is nil unless the outbox exceeds its owner's memory.
 	Spill *Spill
 	// Provenance has optional fields of its own, so it must be encoded last.
@@ -36,6 +39,8 @@ type RestoreRecord struct {
 	Digest uint64
 	// ReplacedOwner is the owner that it had to tell of Epoch, or zero.
 	ReplacedOwner Incarnation
+	// BeginView is zero, or the [RestoreState.BeginView] of a whole backup's restore. [HostState] encodes it, and it needs [Format7].
+	BeginView ViewVersion
 }
 
 func (r *RestoreRecord) VisitFields(c *wire.Codec) {
@@ -55,7 +60,8 @@ func (s *HostState) VisitFields(c *wire.Codec) {
 	var markerCount uint32
 	wire.Uint(c, &markerCount)
 	hasProvenance := s.Provenance != Provenance{}
-	needsFormat6 := hasProvenance || s.HasPendingMessages || s.Replay.IsEnabled || s.Spill != nil
+	hasBeginView := s.LastRestore.BeginView != 0
+	needsFormat6 := hasProvenance || hasBeginView || s.HasPendingMessages || s.HasTimers || s.Replay.IsEnabled || s.Spill != nil
 	if markerCount != 0 || !c.HasMoreIf(s.LastRestore != RestoreRecord{} || s.AbortEpoch != 0 || needsFormat6) {
 		return
 	}
@@ -68,7 +74,10 @@ func (s *HostState) VisitFields(c *wire.Codec) {
 	}
 	hasSpill := s.Spill != nil
 	if c.HasMoreIf(needsFormat6) {
-		wire.Flags(c, &s.HasPendingMessages, &s.Replay.IsEnabled, &hasSpill)
+		wire.Flags(c, &s.HasPendingMessages, &s.Replay.IsEnabled, &hasSpill, &s.HasTimers, &hasBeginView)
+	}
+	if hasBeginView {
+		wire.Uint(c, &s.LastRestore.BeginView)
 	}
 	if hasSpill {
 		wire.Optional(c, &s.Spill)

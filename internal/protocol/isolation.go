@@ -95,6 +95,7 @@ func (v *View) VisitTrailingFields(c *wire.Codec) {
 	if c.HasMore() {
 		wire.Bool(c, &v.HasHostWindows)
 	}
+	v.Restores.VisitTrailingFields(c)
 }
 
 func (d *ViewDelta) applyIsolation(base []IsolatedRoom) []IsolatedRoom {

@@ -107,15 +107,21 @@ type Provenance struct {
 	LastCountedEpoch Epoch
 	// Pruned combines the records of the room's pruned predecessors, as that of a root.
 	Pruned LifetimeRecord
+	// RewindEpoch is zero, or the first epoch of the state that no forced recovery or lost epoch has rewound since; see [RoomHistory.WasRewoundSince].
+	// Release 0.6.0 reads past it, and drops it whenever it edits the record, as its forced recoveries do. So it needs no later format.
+	RewindEpoch Epoch
 }
 
 func (p *Provenance) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &p.RecordedEpoch)
 	wire.Uint(c, &p.ClusterRestoreEpoch)
 	wire.Uint(c, &p.LastCountedEpoch)
-	if c.HasMoreIf(p.Pruned != LifetimeRecord{}) {
+	if c.HasMoreIf(p.Pruned != LifetimeRecord{} || p.RewindEpoch != 0) {
 		wire.Int(c, &p.Pruned.LegacyDeletionTime)
 		p.Pruned.visitPositions(c)
+	}
+	if c.HasMoreIf(p.RewindEpoch != 0) {
+		wire.Uint(c, &p.RewindEpoch)
 	}
 }
 

@@ -37,16 +37,6 @@ func (id MessageID) Compare(other MessageID) int {
 	return cmp.Or(cmp.Compare(id.Epoch, other.Epoch), cmp.Compare(id.Number, other.Number))
 }
 
-// maxCountedEpochStep bounds the changes of owner that a pending message is assumed to see.
-// The clock epoch of a restore or a forced recovery adds far more.
-const maxCountedEpochStep = 1 << 16
-
-// IsInDoubt reports whether the sender's state may have been rewound since it stored the message. A lost history may then have
-// settled the message. The sender now has epoch, and restoreEpoch is its [RoomHistory.RestoreEpoch].
-func (id MessageID) IsInDoubt(epoch, restoreEpoch Epoch) bool {
-	return id.Epoch < restoreEpoch || epoch-id.Epoch > maxCountedEpochStep
-}
-
 // RoomMessage is one call of SendMessage, CopyTo or RestoreFrom. It is immutable.
 type RoomMessage struct {
 	ID               MessageID
@@ -99,7 +89,7 @@ type MessageDelivery struct {
 	// The sender stores the message under SenderEpoch, at least until its commit SenderCommitSeq.
 	SenderEpoch     Epoch
 	SenderCommitSeq uint64
-	// IsInDoubt is the result of [MessageID.IsInDoubt].
+	// IsInDoubt says that the sender was rewound since it stored the message, so a lost history may have settled that.
 	IsInDoubt bool
 	// View is that of the sender's host.
 	View ViewVersion

@@ -12,6 +12,10 @@ import (
 // so every view counts it as removed, and the shard's leader has a host acquire the room and run its close events.
 const FencedOwner Incarnation = 2
 
+// SuspensionStream stands for a room's suspended sockets, which can outlive their own streams. A restore or a forced recovery
+// deletes their sessions, and revokes this stream. Its end closes them, ahead of any other event. [NewIncarnation] never draws its Gateway.
+var SuspensionStream = StreamState{Gateway: math.MaxUint64 - 1, ID: 1}
+
 // ShardFence is what a forced recovery does to every room of its shard, before the shard serves again.
 //
 // The recovered replica may lack any number of acquisitions and commits. Hosts, gateways and clients that have seen
@@ -72,11 +76,19 @@ func (f ShardFence) raiseEpoch(epoch Epoch) Epoch {
 
 // FenceHeader returns the header of an existing room after the fence. An interrupted restore keeps its room unavailable.
 func (f ShardFence) FenceHeader(header RoomHeader) RoomHeader {
+	nextEpoch := f.raiseEpoch(header.Epoch)
 	if f.ClockEpoch != 0 {
-		header.EditProvenance(func(provenance *Provenance) { provenance.addForcedRecovery(header.Epoch) })
+		header.EditProvenance(func(provenance *Provenance) {
+			provenance.addForcedRecovery(header.Epoch)
+			provenance.RewindEpoch = nextEpoch
+		})
 	}
-	header.raiseEpoch(f.raiseEpoch(header.Epoch))
+	header.raiseEpoch(nextEpoch)
 	header.Streams = slices.Clone(header.Streams)
+	if state, _ := header.Metadata.DecodeHostState(); state.Replay.HasSuspendedSockets {
+		header.Streams = slices.DeleteFunc(header.Streams, func(stream StreamState) bool { return stream.Gateway == SuspensionStream.Gateway })
+		header.Streams = append(header.Streams, SuspensionStream)
+	}
 	needsOwner := header.Owner != 0
 	for index := range header.Streams {
 		if stream := &header.Streams[index]; !stream.Ended {

@@ -36,6 +36,7 @@ const (
 	// is unowned; or is Owner's under a lower Activation; or is Replace's, and View
 	// is newer than the header's OwnerView. If the header already has Owner and
 	// Activation, it is a retry. Otherwise the result is StatusOwned.
+	// From [Format7] on, the epoch is at least NextEpoch.
 	OpAcquire
 	// OpTransfer makes Owner the owner under the next epoch, with View and
 	// Activation, if Epoch is current and owned and CommitSeq is the last applied
@@ -119,6 +120,9 @@ func (m *Command) VisitFields(c *wire.Codec) {
 		wire.Uint(c, &m.View)
 		wire.Uint(c, &m.Activation)
 		wire.Fixed64(c, &m.Replace)
+		if c.HasMoreIf(m.NextEpoch != 0) {
+			wire.Uint(c, &m.NextEpoch)
+		}
 	case OpLoad:
 		m.Range.VisitFields(c)
 		if c.HasMoreIf(m.ReadsOutbox) {

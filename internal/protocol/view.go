@@ -32,6 +32,7 @@ type View struct {
 	KnownTypes []string
 	// HasHostWindows says that every node places each room among a few hosts, as package hostring describes.
 	HasHostWindows bool
+	Restores       RestoreState
 }
 
 // TypeRetention is the least time for which a room type stays known after its last host has left, since that host may be restarting.

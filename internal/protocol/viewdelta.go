@@ -26,9 +26,10 @@ type ViewDelta struct {
 	Evictions        []Eviction
 	// Rollout replaces [View.Rollout], unless it is nil.
 	Rollout *Rollout
-	// KnownTypes and HasHostWindows are those of the resulting view, also if they are unchanged.
+	// KnownTypes, HasHostWindows and Restores are those of the resulting view, also if they are unchanged.
 	KnownTypes     []string
 	HasHostWindows bool
+	Restores       RestoreState
 }
 
 func (*ViewDelta) Type() MessageType { return TypeViewDelta }
@@ -56,6 +57,7 @@ func (d *ViewDelta) VisitFields(c *wire.Codec) {
 	if c.HasMore() {
 		wire.Bool(c, &d.HasHostWindows)
 	}
+	d.Restores.VisitTrailingFields(c)
 }
 
 // IsEmpty reports whether d changes no member, shard, isolated room or rollout. Obsolete eviction records are no
@@ -96,7 +98,7 @@ func (d *ViewDelta) ApplyTo(base *View) (*View, error) {
 	return &View{
 		Cluster: d.Cluster, Version: d.Version, Format: d.Format, Rollout: cmp.Or(d.Rollout, base.Rollout), KnownTypes: d.KnownTypes,
 		Members: members, Shards: shards, IsolatedRooms: d.applyIsolation(base.IsolatedRooms), Evictions: d.applyEvictions(base.Evictions),
-		HasHostWindows: d.HasHostWindows,
+		HasHostWindows: d.HasHostWindows, Restores: d.Restores,
 	}, nil
 }
 

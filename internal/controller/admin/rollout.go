@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 var (
@@ -63,6 +65,14 @@ type Rollout struct {
 	// RoomsLeft counts the rooms that an abort has to return: those on canary hosts, and the idle ones with the higher schema.
 	// Only a status has it, if RaisesSchema is set, the rollout has not finished, and every shard has reported.
 	RoomsLeft *uint64 `json:"rooms_left,omitempty"`
+	// RegularSchemas has the highest schema of each room type among the regular hosts.
+	// Only a status has it, if RaisesSchema is set and the rollout has not finished.
+	RegularSchemas map[string]uint32 `json:"regular_schemas,omitempty"`
+}
+
+// TracksRoom reports whether room, which has schema, must go to [protocol.RolloutOwner] instead of being released. r may be nil.
+func (r *Rollout) TracksRoom(room protocol.RoomID, schema uint32) bool {
+	return r != nil && r.RaisesSchema && r.State != RolloutFinished && schema > r.RegularSchemas[room.Type()]
 }
 
 // String returns one sentence for an operator.

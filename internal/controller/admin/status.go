@@ -29,6 +29,8 @@ type Status struct {
 	// Builds has the builds of the hosts, sorted by ID. Rollout is the latest rollout, or nil.
 	Builds  []BuildStatus `json:"builds,omitempty"`
 	Rollout *Rollout      `json:"rollout,omitempty"`
+	// UnfinishedRestore is nil unless a restore of a whole backup is running, or was interrupted.
+	UnfinishedRestore *Restore `json:"unfinished_restore,omitempty"`
 	// Problems describes whatever needs attention. It is empty in a healthy cluster.
 	Problems []string `json:"problems,omitempty"`
 	// ApplicationProblems describes the builds whose turns fail. It is separate from Problems, because a script

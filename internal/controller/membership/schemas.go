@@ -36,6 +36,9 @@ func indexSchemas(hosts []*protocol.Member) schemaIndex {
 // GetRegularSchema returns the highest schema of room's type that a regular host reads, or zero.
 func (v *View) GetRegularSchema(room protocol.RoomID) uint32 { return v.schemas.regular[room.Type()] }
 
+// GetRegularSchemas is like GetRegularSchema, for each room type. The result is immutable.
+func (v *View) GetRegularSchemas() map[string]uint32 { return v.schemas.regular }
+
 // NeedsCanary reports whether regular hosts run the type of room, and none of them reads schema.
 func (v *View) NeedsCanary(room protocol.RoomID, schema uint32) bool {
 	if schema == 0 {

@@ -40,6 +40,7 @@ type viewHeader struct {
 	clusterFormat  protocol.Format
 	knownTypes     []string
 	hasHostWindows bool
+	restores       protocol.RestoreState
 }
 
 func (h *viewHeader) VisitFields(c *wire.Codec) {
@@ -53,6 +54,9 @@ func (h *viewHeader) VisitFields(c *wire.Codec) {
 	if h.clusterFormat >= protocol.Format6 && c.HasMore() {
 		wire.Bool(c, &h.hasHostWindows)
 	}
+	if h.clusterFormat >= protocol.Format7 {
+		h.restores.VisitTrailingFields(c)
+	}
 }
 
 // encodeDelta returns the writes that apply delta to the system room.
@@ -63,7 +67,7 @@ func encodeDelta(delta *protocol.ViewDelta) []protocol.Write {
 	}
 	putValue([]byte(HeaderKey), &viewHeader{
 		format: chooseRecordFormat(delta.Format), cluster: delta.Cluster, version: delta.Version,
-		clusterFormat: delta.Format, knownTypes: delta.KnownTypes, hasHostWindows: delta.HasHostWindows,
+		clusterFormat: delta.Format, knownTypes: delta.KnownTypes, hasHostWindows: delta.HasHostWindows, restores: delta.Restores,
 	})
 	for _, id := range delta.Removed {
 		writes = append(writes, protocol.Write{Kind: protocol.WriteDelete, Key: []byte(protocol.MemberKeyPrefix + id)})
@@ -95,7 +99,7 @@ func encodeDelta(delta *protocol.ViewDelta) []protocol.Write {
 // encodeView returns the writes that replace the content of the system room with view.
 func encodeView(view *protocol.View) []protocol.Write {
 	delta := protocol.ViewDelta{
-		Cluster: view.Cluster, Version: view.Version, Format: view.Format, HasHostWindows: view.HasHostWindows,
+		Cluster: view.Cluster, Version: view.Version, Format: view.Format, HasHostWindows: view.HasHostWindows, Restores: view.Restores,
 		Members: view.Members, IsolatedRooms: view.IsolatedRooms, Evictions: view.Evictions, Rollout: view.Rollout, KnownTypes: view.KnownTypes,
 	}
 	for shard, placement := range view.Shards {
@@ -122,6 +126,7 @@ func DecodeEntries(entries []protocol.Entry, view *protocol.View) error {
 			view.Format = header.clusterFormat
 			view.KnownTypes = header.knownTypes
 			view.HasHostWindows = header.hasHostWindows
+			view.Restores = header.restores
 		case strings.HasPrefix(key, protocol.MemberKeyPrefix):
 			var registration protocol.Registration
 			err = wire.Decode(entry.Value, &registration)

@@ -24,7 +24,6 @@ func TestNewClusterContinuesAboveTheEpochsAndTaskIDsOfALostOne(t *testing.T) {
 	}
 	lost, path := startTreeCluster(t), newBackupPath(t)
 	startTask(lost, "saved")
-	require.EqualValues(t, 1, epochs["saved"][0], "a cluster that was never restored has small epochs")
 	lost.runAdmin("backup", path).requireSuccess()
 	lost.runAdmin("restore", path, "--overwrite").requireSuccess()
 	startTask(lost, "saved")
@@ -35,13 +34,11 @@ func TestNewClusterContinuesAboveTheEpochsAndTaskIDsOfALostOne(t *testing.T) {
 	lost.Stop()
 
 	successor := startTreeCluster(t)
-	waitUntil(t, func() error {
-		_, err := successor.tryTreeRequest(http.MethodPatch, "early", "")
-		return err
-	})
+	startTask(successor, "early") // before the restore
 	successor.runAdmin("restore", path).requireSuccess()
+	startTask(successor, "saved")
+	startTask(successor, "later")
 	for _, name := range []string{"saved", "later", "early"} {
-		startTask(successor, name)
 		require.IsIncreasing(t, taskIDs[name], name)
 		require.IsIncreasing(t, epochs[name], name)
 	}

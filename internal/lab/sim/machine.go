@@ -127,7 +127,7 @@ func (m *machine) startRole(config node.Config) (closableNode, error) {
 	case protocol.RoleController:
 		return controller.Start(m.process, controller.Config{
 			Config: config, FS: m.disk.mountFileSystem(), DataDir: dataDirectory,
-			GatewayTimeout: shape.gatewayTimeout, StoreReplaceDelay: shape.storeReplaceDelay,
+			GatewayTimeout: shape.gatewayTimeout, StoreReplaceDelay: shape.storeReplaceDelay, StartsWithCountedEpochs: !shape.hasClockEpochs,
 		})
 	case protocol.RoleStore:
 		if shape.storeCPUPermille != 0 {

@@ -32,6 +32,8 @@ type shape struct {
 	idleTimeout, gatewayTimeout, storeReplaceDelay    time.Duration
 	// storeCPUPermille, unless it is zero, is the load that stores report. A low one concentrates their leaderships.
 	storeCPUPermille uint32
+	// hasClockEpochs gives the cluster the epochs of a new one. Otherwise it has those of one that was upgraded from release 0.6.0.
+	hasClockEpochs bool
 	// hasNoDiskFaults saves the copy of a file that each sync makes for them.
 	hasNoDiskFaults bool
 }
@@ -71,6 +73,7 @@ func drawShape(random *rand.Rand, profile profile) shape {
 	if s.logSegmentBytes == 8<<10 { // half of the seeds
 		s.storeCPUPermille = 50
 	}
+	s.hasClockEpochs = s.storeCacheBytes == 1<<20 // half of the seeds
 	if profile.hasLastingFault {
 		scale := chooseRandom(random, 1, 1, 1, 2)
 		s.storeCount, s.hostCount, s.gatewayCount, s.zoneCount = scale*s.storeCount, scale*s.hostCount, scale*s.gatewayCount, 3

@@ -89,7 +89,10 @@ func (c *Client) beginRestore(ctx context.Context, options RestoreOptions) (*res
 	if err := c.raiseTombstones(ctx, r.absentHeader.Epoch); err != nil {
 		return nil, err
 	}
-	return r, r.listCountedRooms(ctx)
+	if err := r.listCountedRooms(ctx); err != nil {
+		return nil, err
+	}
+	return r, r.recordBeginning(ctx)
 }
 
 // checkInitialFormat fails until a new cluster has chosen its format, which its second view does.

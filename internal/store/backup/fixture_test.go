@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"encoding/json"
 	"log/slog"
 	"testing"
 	"time"
@@ -25,7 +26,9 @@ func connectToMock(t *testing.T, startStore func(env.Loop) (address string, err 
 	client.runOnLoop(func() {
 		client.endpoint = link.NewEndpoint(loop, protocol.Identity{Node: "admin", Role: protocol.RoleAdmin}, nil, slog.New(slog.DiscardHandler))
 		client.stores = storeclient.New(client.endpoint)
-		address, err = startStore(loop)
+		if client.config.Admin.Controllers, err = startMockController(loop); err == nil {
+			address, err = startStore(loop)
+		}
 	})
 	require.NoError(t, err)
 	stores := []protocol.NodeID{"store"}
@@ -36,6 +39,30 @@ func connectToMock(t *testing.T, startStore func(env.Loop) (address string, err 
 	})
 	return client
 }
+
+// mockRestore is the body of every reply of a mockController.
+var mockRestore = admin.Restore{BeginView: 7}
+
+type mockController struct{}
+
+func startMockController(loop env.Loop) (addresses []string, _ error) {
+	endpoint := link.NewEndpoint(loop, protocol.Identity{Node: "controller", Role: protocol.RoleController}, nil, slog.New(slog.DiscardHandler))
+	listener, err := endpoint.Listen("127.0.0.1:0", func(l *link.Link) link.Handler {
+		loop.Defer(func() { l.Send(new(protocol.AdminGreeting)) })
+		return mockController{}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return []string{listener.Addr()}, nil
+}
+
+func (mockController) OnMessage(l *link.Link, _ protocol.Message) {
+	body, _ := json.Marshal(mockRestore) // It always encodes.
+	l.Send(&protocol.AdminReply{Body: body})
+}
+
+func (mockController) OnClose(*link.Link, error) {}
 
 // editStatus applies edit to what the controllers report.
 func (c *Client) editStatus(edit func(*admin.Status)) {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/mabrook-studio/roomd/internal/controller/admin"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -58,6 +59,8 @@ type restorer struct {
 	absentHeader protocol.RoomHeader
 	// countedRooms has the rooms with a counted epoch that the file has not had so far; see countedrooms.go.
 	countedRooms map[protocol.RoomID]struct{}
+	// unfinished is zero unless the view records this restore; see unfinishedrestore.go.
+	unfinished admin.Restore
 	// runID identifies the run in the headers of its rooms; see encodeOwner.
 	runID         uint32
 	bufferedBytes *semaphore.Weighted
@@ -83,6 +86,9 @@ func (c *Client) RestoreRooms(ctx context.Context, input io.Reader, options Rest
 	err = r.restoreParts(ctx, input)
 	if err == nil {
 		err = r.raiseCountedRooms(ctx)
+	}
+	if err == nil {
+		err = c.recordEnd(ctx, r.unfinished)
 	}
 	return r.report, err
 }

@@ -28,6 +28,8 @@ type roomWriter struct {
 	fenceResult   chan error
 	// digest covers the parts so far, also if the room is skipped.
 	digest xxhash.Digest
+	// hasPendingMessages and hasSuspendedSockets describe the parts so far.
+	hasPendingMessages, hasSuspendedSockets bool
 }
 
 func (w *roomWriter) writePart(ctx context.Context, part *protocol.RoomPart) error {
@@ -40,6 +42,7 @@ func (w *roomWriter) writePart(ctx context.Context, part *protocol.RoomPart) err
 		part = omitTasksAndMessages(part)
 	}
 	w.hashPart(part)
+	w.notePendingWork(part)
 	switch {
 	case w.isSkipped:
 		return nil
@@ -75,6 +78,17 @@ func (w *roomWriter) hashPart(part *protocol.RoomPart) {
 	}
 }
 
+// notePendingWork finds the keys of part that the room's header must announce to its next owner.
+func (w *roomWriter) notePendingWork(part *protocol.RoomPart) {
+	if part.Index == 0 {
+		w.hasPendingMessages, w.hasSuspendedSockets = false, false
+	}
+	for _, entry := range part.Page.Entries {
+		w.hasPendingMessages = w.hasPendingMessages || bytes.HasPrefix(entry.Key, []byte(app.PendingMessageKeyPrefix))
+		w.hasSuspendedSockets = w.hasSuspendedSockets || app.IsSuspensionKey(entry.Key)
+	}
+}
+
 // writeLastPart sends the release without waiting for the commit, because between
 // the two the room is still unavailable, and no longer has its previous content.
 func (w *roomWriter) writeLastPart(ctx context.Context, part *protocol.RoomPart) error {
@@ -82,7 +96,14 @@ func (w *roomWriter) writeLastPart(ctx context.Context, part *protocol.RoomPart)
 	if err != nil {
 		return fmt.Errorf("the room's host state is not in format %d", protocol.HostStateFormat)
 	}
-	state.LastRestore = protocol.RestoreRecord{Writer: w.header.Owner, Epoch: w.header.Epoch, Digest: w.digest.Sum64(), ReplacedOwner: w.replacedOwner}
+	state.LastRestore = protocol.RestoreRecord{
+		Writer: w.header.Owner, Epoch: w.header.Epoch, Digest: w.digest.Sum64(), ReplacedOwner: w.replacedOwner, BeginView: w.unfinished.BeginView,
+	}
+	state.HasPendingMessages = w.hasPendingMessages && w.status.Load().Format >= protocol.Format6
+	if w.hasSuspendedSockets {
+		part = new(*part)
+		part.Streams = append(slices.Clip(part.Streams), protocol.SuspensionStream)
+	}
 	batch, err := w.buildContentBatch(ctx, part)
 	if err != nil {
 		return err
@@ -184,11 +205,15 @@ func (w *roomWriter) submitAcquisition(ctx context.Context, command protocol.Com
 	return w.submitCommand(ctx, command)
 }
 
-// buildRelease returns the command that lets hosts acquire the room. If close events are pending,
+// buildRelease returns the command that lets hosts acquire the room. If close events or messages are pending,
 // it leaves an owner that every view omits, so that the shard's leader activates the room.
 func (w *roomWriter) buildRelease() protocol.Command {
-	if slices.ContainsFunc(w.header.Streams, func(stream protocol.StreamState) bool { return !stream.Ended }) {
+	state, _ := w.header.Metadata.DecodeHostState() // No host runs a room whose state is unreadable.
+	switch {
+	case state.HasPendingMessages, slices.ContainsFunc(w.header.Streams, func(stream protocol.StreamState) bool { return !stream.Ended }):
 		return protocol.Command{Operation: protocol.OpTransfer, Owner: w.header.Owner}
+	case w.status.Load().Rollout.TracksRoom(w.id, w.header.Metadata.Schema):
+		return protocol.Command{Operation: protocol.OpTransfer, Owner: protocol.RolloutOwner}
 	}
 	return protocol.Command{Operation: protocol.OpRelease}
 }

@@ -49,21 +49,25 @@ type AbortReport struct {
 // unavailable. Each has its previous content, unless the report names it.
 func (c *Client) AbortRestore(ctx context.Context, input io.Reader, options RestoreOptions) (report AbortReport, err error) {
 	r := c.newRestorer(RestoreOptions{}, chooseAbortEpoch)
-	rooms, ctx := errgroup.WithContext(ctx)
+	unfinished := c.status.Load().UnfinishedRestore
+	rooms, roomContext := errgroup.WithContext(ctx)
 	rooms.SetLimit(maxConcurrentRooms)
 	readError := readParts(input, func(part *protocol.RoomPart) error {
 		if !part.Page.More && options.isSelected(part.Room) {
 			room := roomWriter{restorer: r, id: cmp.Or(options.Target, part.Room)}
 			rooms.Go(func() error {
-				if err := room.abortRestore(ctx, &report); err != nil {
+				if err := room.abortRestore(roomContext, &report); err != nil {
 					return fmt.Errorf("room %q: %w", room.id, err)
 				}
 				return nil
 			})
 		}
-		return context.Cause(ctx)
+		return context.Cause(roomContext)
 	})
 	err = cmp.Or(rooms.Wait(), readError)
+	if err == nil && options.Source == "" && unfinished != nil {
+		err = c.recordEnd(ctx, *unfinished)
+	}
 	slices.Sort(report.IncompleteRooms)
 	slices.Sort(report.ReplacedRooms)
 	slices.Sort(report.UnverifiedRooms)

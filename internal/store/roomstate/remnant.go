@@ -44,6 +44,9 @@ func (m *Machine) readRemnant(r *room) error {
 func (r *room) inheritProvenance() {
 	inherited := r.shard.tombstone.BuildProvenance(r.remnant)
 	r.remnant = nil
+	if inherited.RecordedEpoch != 0 { // The room is newer than every forced recovery so far.
+		inherited.RewindEpoch = r.header.Epoch
+	}
 	if inherited != (protocol.Provenance{}) {
 		r.header.EditProvenance(func(provenance *protocol.Provenance) { *provenance = inherited })
 	}

@@ -24,6 +24,8 @@ func (f *fixture) readProvenance(room protocol.RoomID) protocol.Provenance {
 	require.NoError(f, err)
 	state, err := header.Metadata.DecodeHostState()
 	require.NoError(f, err)
+	require.Equal(f, state.Provenance.RecordedEpoch != 0, state.Provenance.RewindEpoch != 0, "each room of a recovered shard records its last rewind")
+	state.Provenance.RewindEpoch = 0
 	return state.Provenance
 }
 
