@@ -82,7 +82,8 @@ const (
 	ExportSizes                   // reports the largest rooms, in the last reply
 	ExportChanges                 // fills ChangeReply.Rooms
 	ExportIncrement               // fills ChangeReply.Parts
-	// ExportCountedIDs has Summaries of the rooms with a counted epoch, with or without keys. It needs [Format6].
+	// ExportCountedIDs has Summaries of the rooms with a counted epoch, with or without keys.
+	// Only the restore of release 0.6.0 requests it.
 	ExportCountedIDs
 )
 

@@ -54,7 +54,7 @@ const (
 	// it. No OpAcquire succeeds until Owner releases or transfers the room. If the header
 	// has NextEpoch and Owner, it is a retry. It returns the header with either status.
 	// With a zero Owner, it only raises the epoch and leaves the room unowned.
-	// With [FencedOwner], which needs [Format6], it raises the epoch and has a host acquire the room.
+	// With [FencedOwner], which only release 0.6.0 submits, it raises the epoch and has a host acquire the room.
 	OpRestore
 	// OpPrune applies Batch, which deletes all keys, and merges the header into the
 	// shard's [Tombstone], if Epoch is current and [RoomHeader.IsIdle]. Only a leader submits it.

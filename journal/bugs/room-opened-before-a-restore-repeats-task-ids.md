@@ -12,4 +12,6 @@ Raising the epoch at the next acquisition was rejected, because a busy room can 
 **Cost.** A file does not name its cluster. The first restore into a running cluster therefore restarts its newer rooms too, which interrupts their tasks. The command holds the listed IDs in memory.
 The IDs that the room issues before the restore still repeat, because the new cluster knows nothing of the lost one until then.
 
-**Tests.** `TestRestoreRaisesTheEpochOfAnExistingRoomThatTheFileLacks`, `TestNewClusterContinuesAboveTheEpochsAndTaskIDsOfALostOne`, and `TestRestoreAdvancesEpochsAndEndsStreamsAndSessions` for its sockets.
+Release 0.7.0 [replaced this fix](interrupted-restore-leaves-listeners-on-old-owner.md).
+
+**Tests.** `TestNewClusterContinuesAboveTheEpochsAndTaskIDsOfALostOne`, and `TestRestoreAdvancesEpochsAndEndsStreamsAndSessions` for its sockets.

@@ -89,9 +89,6 @@ func (c *Client) beginRestore(ctx context.Context, options RestoreOptions) (*res
 	if err := c.raiseTombstones(ctx, r.absentHeader.Epoch); err != nil {
 		return nil, err
 	}
-	if err := r.listCountedRooms(ctx); err != nil {
-		return nil, err
-	}
 	return r, r.recordBeginning(ctx)
 }
 
@@ -103,7 +100,8 @@ func (c *Client) checkInitialFormat(context.Context) error {
 	return nil
 }
 
-// raiseTombstones makes the rooms that a backup lacks continue from epoch. A lost cluster may have pruned them, or created them later.
+// raiseTombstones makes new rooms continue from epoch. A lost cluster may have pruned them, or created them after its backup.
+// A room that exists is left alone: see [protocol.RestoreState.FirstEpoch].
 func (c *Client) raiseTombstones(ctx context.Context, epoch protocol.Epoch) error {
 	commands, ctx := errgroup.WithContext(ctx)
 	commands.SetLimit(maxConcurrentRooms)

@@ -57,8 +57,6 @@ type restorer struct {
 	chooseEpoch epochRule
 	// absentHeader is the expected header of a room that does not exist.
 	absentHeader protocol.RoomHeader
-	// countedRooms has the rooms with a counted epoch that the file has not had so far; see countedrooms.go.
-	countedRooms map[protocol.RoomID]struct{}
 	// unfinished is zero unless the view records this restore; see unfinishedrestore.go.
 	unfinished admin.Restore
 	// runID identifies the run in the headers of its rooms; see encodeOwner.
@@ -85,9 +83,6 @@ func (c *Client) RestoreRooms(ctx context.Context, input io.Reader, options Rest
 	}
 	err = r.restoreParts(ctx, input)
 	if err == nil {
-		err = r.raiseCountedRooms(ctx)
-	}
-	if err == nil {
 		err = c.recordEnd(ctx, r.unfinished)
 	}
 	return r.report, err
@@ -103,7 +98,6 @@ func (r *restorer) restoreParts(ctx context.Context, input io.Reader) error {
 		if !r.options.isSelected(part.Room) {
 			return context.Cause(ctx)
 		}
-		delete(r.countedRooms, part.Room)
 		if err := r.limitRate(ctx, part); err != nil && parts == nil {
 			return err
 		}
