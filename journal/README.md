@@ -124,6 +124,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [Client TLS, and memory under bad clients](client-tls.md)
 - [Client tokens](client-tokens.md)
 - [Several Hocuspocus documents on one connection](shared-connections.md)
+- [What opens a Hocuspocus document](hocuspocus-handshakes.md)
 - [Rotation without closes, and rebalancing gateways](rotation.md)
 - [The command line, the launcher and the multi-process tests](command-line.md)
 

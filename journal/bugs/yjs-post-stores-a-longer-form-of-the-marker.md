@@ -17,7 +17,8 @@ and gives it a substitute: a marker whose client ID is derived from the original
 | Store the longer form and replace the marker | Every client would need the new marker, and the document a list of those that are still current. |
 
 **Cost.** About 50 bytes in such a copy. A `Y.snapshot` that it takes records ranges that other copies lack, so only copies with those can open it. A host of 697cb97 takes a substitute for stale.
-A marker has 15 substitutes, and each needs another forced recovery. A copy that needs a further one gets 4410.
+A marker has 15 substitutes, and each needs another forced recovery. A copy that needs a further one gets 4409, and so is kept (`TestCopyThatHasUsedEverySubstituteIsKept`).
+From format 6 on, a copy from a lost restore or deletion [gets 4409](yjs-lost-deletion-merges-two-lifetimes.md) too.
 
 **Tests.** `TestCopyWithALongerFormOfTheMarkerIsCurrentUntilADeletion`, `TestSubstituteThatALostPeriodRetiredGetsASubstitute`, `TestDocumentThatStoresALongerFormOfItsMarkerRecovers`,
 `TestClientThatLoadsALongerFormAfterItsHandshakeGetsASubstitute`.
