@@ -91,7 +91,7 @@ func (st *stream) applyOutput(output *protocol.Output) {
 	st.provisionalOpens.observeOutput(output, st.getLocalID(output.Socket))
 	switch output.Kind {
 	case protocol.OutputBroadcast:
-		st.appendBroadcast(broadcast{frame: newDataFrame(output), excluded: st.getLocalID(output.Socket), tags: output.Tags})
+		st.appendBroadcast(st.newBroadcast(output))
 	case protocol.OutputPresence:
 		st.setPresence(output.DecodePresence())
 	case protocol.OutputClearPresence:
@@ -119,6 +119,10 @@ func (st *stream) discardBlob(output *protocol.Output) {
 	if output.Blob != nil && st.getLocalID(output.Socket) != 0 {
 		st.worker.releaseBlob(output.Blob)
 	}
+}
+
+func (st *stream) newBroadcast(output *protocol.Output) broadcast {
+	return broadcast{frame: newDataFrame(output), excluded: st.getLocalID(output.Socket), tags: output.Tags}
 }
 
 func newDataFrame(output *protocol.Output) frame {

@@ -37,10 +37,15 @@ type broadcast struct {
 	tags        []string
 	excluded    protocol.SocketID
 	arrivalTime env.Instant
+	// replacedSeq, unless zero, is the departure that this one replaces. A socket that has arrived since got that on its previous gateway.
+	replacedSeq uint64
 }
 
 func (b *broadcast) isFor(s *socket) bool {
 	if b.excluded == s.id || s.hasLeftRoom || !b.isData && s.session == nil {
+		return false
+	}
+	if b.replacedSeq != 0 && s.getArrival() != nil && s.getArrival().rebindSeq > b.replacedSeq {
 		return false
 	}
 	return len(b.tags) == 0 || slices.ContainsFunc(b.tags, func(tag string) bool { return slices.Contains(s.tags, tag) })

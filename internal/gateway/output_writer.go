@@ -38,8 +38,6 @@ type unicast struct {
 	tags       *[]string
 	ackNumber  uint64
 	leavesRoom bool
-	// isLastMessage says that the frame ends a transfer, and has no payload yet.
-	isLastMessage bool
 	// logIndex orders it after the broadcasts below that index, and before the others.
 	logIndex uint64
 	next     *unicast
@@ -254,7 +252,7 @@ func (s *socket) fillWriteBuffer(byteQuota int) (hasMore bool) {
 		switch u := s.firstUnicast; {
 		case u != nil && u.logIndex <= s.logIndex:
 			switch {
-			case s.download.isWithheld(u), u.isLastMessage && s.isAwaitingDeparture():
+			case s.download.isWithheld(u):
 				return false
 			case u.closeWatch.isAwaitingInput():
 				s.unsubscribeFromBroadcasts() // Later broadcasts are not its output, so they must not make it a slow reader.
@@ -299,9 +297,6 @@ func (s *socket) appendUnicast(u *unicast) (isComplete bool) {
 	case u.leavesRoom:
 		s.hasLeftRoom = true
 		return true
-	case u.isLastMessage:
-		s.prepareLastMessage(u)
-		return false
 	case u.ackNumber != 0:
 		s.appendAck(u.ackNumber)
 		return true

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"maps"
 	"math"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -10,10 +11,8 @@ import (
 // They say which scopes it is in, and can come in a later message than its accept.
 const awaitingTags = math.MaxUint64
 
-// maxAttachPresenceBytes keeps an Attach far below [protocol.MaxMessageSize], and from delaying the events that follow it.
-const maxAttachPresenceBytes = 256 << 10
-
 func (st *stream) setPresence(value protocol.PresenceValue) {
+	st.confirmPresence(&value)
 	if st.getLocalID(value.Source) != 0 && !st.isFromEarlierStream(&value) {
 		if value.IsRelayed() {
 			return
@@ -22,14 +21,15 @@ func (st *stream) setPresence(value protocol.PresenceValue) {
 		st.acks.recordPresence(value.Version)
 		st.scheduleAck(presenceAckDelay)
 		switch s := st.findSocket(value.Source); {
-		case s == nil || value.Version <= s.relayedSeq:
+		case s == nil: // The socket can outlive its connection. Otherwise its OutputClearPresence follows.
+		case value.Version <= s.relayedSeq:
 			return
 		case s.relayedSeq != 0: // the host keeps the relayed value, whose version is higher
 			s.relayPresence(value)
 			return
 		}
 	}
-	if st.ensurePresenceTable().setValue(value) {
+	if _, isNew := st.ensurePresenceTable().setValue(value, st.worker.loop.Now()); isNew {
 		st.requestPresenceRound()
 	}
 }
@@ -56,54 +56,41 @@ func (st *stream) ensurePresenceTable() *presenceTable {
 	return st.presence
 }
 
-// hasNoPresence reports whether the socket provably has no value, and will get none from its earlier events.
+// getPresenceKey returns the key under which the stream's table has the socket's own value.
+func (s *socket) getPresenceKey() protocol.SocketKey {
+	if arrived := s.getArrival(); arrived != nil {
+		return arrived.Origin
+	}
+	return protocol.SocketKey{Gateway: s.stream.worker.incarnation, ID: s.id}
+}
+
+// isFromEarlierStream reports whether value was set on a connection of this gateway whose socket has outlived its stream.
+func (st *stream) isFromEarlierStream(value *protocol.PresenceValue) bool {
+	// Streams and sockets take their IDs from one counter.
+	return st.findSocket(value.Source) == nil && uint64(value.Source.ID%protocol.ReopenIncrement) < uint64(st.id)
+}
+
+// hasOwnValue reports whether the socket is known to have a value.
+func (s *socket) hasOwnValue() bool {
+	arrived := s.getArrival()
+	return arrived != nil && arrived.hadOwnValue || s.stream.presence.findEntry(s.getPresenceKey()) != nil
+}
+
+// hasNoPresence reports whether the socket provably has no value, and will get none from its earlier events or connections.
 func (s *socket) hasNoPresence() bool {
-	table := s.stream.presence
-	return !s.isOpenPending() && !s.hasUncommittedInput() && (table == nil || table.bySource[s.getPresenceKey()] == nil)
-}
-
-// isOwnPresence reports whether only this gateway can restore entry after the owner's crash.
-func (st *stream) isOwnPresence(entry *presenceEntry) bool {
-	return entry.isAdopted || st.findSocket(entry.Source) != nil || st.isRelayedHere(&entry.PresenceValue)
-}
-
-// takeAttachPresence returns the stream's own values up to maxAttachPresenceBytes, and marks the others as unsent.
-func (st *stream) takeAttachPresence() (values []protocol.PresenceValue) {
-	if st.presence == nil {
-		return nil
+	if a := s.getArrival(); a != nil && (a.isAwaitingSwitch() || s.stream.worker.loop.Now().Sub(a.switchTime) < ownValueTimeout) {
+		return false
 	}
-	st.adoptPresenceOfArrivals()
-	byteCount := 0
-	for entry := range st.presence.scanAfter(0) {
-		if !st.isOwnPresence(entry) {
-			continue
-		}
-		if byteCount += len(entry.Payload) + len(entry.Scope) + queuedOverhead; byteCount > maxAttachPresenceBytes {
-			st.presence.markUnsentFrom(entry.serial)
-			break
-		}
-		values = append(values, entry.PresenceValue)
-	}
-	return values
-}
-
-// resendPresence follows Attached. It sends what the Attach omitted, and requests all pending departures.
-func (st *stream) resendPresence() {
-	if st.presence != nil {
-		st.presence.departures.markAllUnsent()
-	}
-	if st.presence.hasOmittedValues() || st.presence.hasUnsentDepartures() {
-		st.queueSend()
-	}
+	return !s.isOpenPending() && !s.hasUncommittedInput() && !s.hasOwnValue()
 }
 
 // appendPresence appends the values that the socket has not seen, if its budget allows, and reports whether it stopped at a full buffer.
 func (s *socket) appendPresence() (hasMore bool) {
-	if s.getArrival().isAwaitingSwitch() {
+	if s.getArrival().isReconciling() {
 		return false
 	}
 	st, v, w := s.stream, &s.viewer, s.stream.worker
-	if s.presenceSerial >= st.presence.lastSerial {
+	if s.presenceSerial >= st.presence.lastSerial && !s.getArrival().getDelivered().hasDueSources() {
 		v.isInPresencePass = false
 		return false
 	}
@@ -121,31 +108,40 @@ func (s *socket) appendPresence() (hasMore bool) {
 }
 
 func (s *socket) appendPresenceValues() (hasMore bool) {
-	ownKey, delivered := s.getPresenceKey(), s.getArrival().getDelivered()
-	for entry := range s.stream.presence.scanAfter(s.presenceSerial) {
-		if len(s.stream.worker.writeBuffer) >= s.stream.worker.getFragmentSize() {
+	w, table, ownKey, delivered := s.stream.worker, s.stream.presence, s.getPresenceKey(), s.getArrival().getDelivered()
+	appendEntry := func(entry *presenceEntry) {
+		if delivered.admitValue(&entry.PresenceValue) && (entry.GetSocket() != ownKey || s.receivesOwnPresence()) && entry.IsVisibleTo(s.tags) {
+			s.appendPresenceFrame(entry)
+		}
+	}
+	for delivered.hasDueSources() {
+		if len(w.writeBuffer) >= w.getFragmentSize() {
+			return true
+		}
+		if entry := delivered.takeDueEntry(table, s.presenceSerial); entry != nil {
+			appendEntry(entry)
+		}
+	}
+	for entry := range table.scanAfter(s.presenceSerial) {
+		if len(w.writeBuffer) >= w.getFragmentSize() {
 			return true
 		}
 		s.presenceSerial = entry.serial
-		isRecipient := (entry.GetSocket() != ownKey || s.receivesOwnPresence()) && entry.IsVisibleTo(s.tags)
-		if isRecipient && delivered.admitValue(&entry.PresenceValue) {
-			s.appendPresenceFrame(&entry.PresenceValue)
-		}
+		appendEntry(entry)
 	}
 	return false
 }
 
 // setTags makes the socket return to the first presence value that only its new tags let it see.
 func (s *socket) setTags(tags []string) {
-	if s.presenceSerial == awaitingTags {
-		s.presenceSerial = 0
-	} else if s.presenceSerial > 0 {
-		for entry := range s.stream.presence.scanAfter(0) {
-			if entry.IsVisibleTo(tags) && !entry.IsVisibleTo(s.tags) {
-				s.presenceSerial = min(s.presenceSerial, entry.serial-1)
-				break
-			}
-		}
+	table, arrived := s.stream.presence, s.getArrival()
+	if arrived.isReconciling() {
+		arrived.pending.recordTags(tags)
+	} else if delivered := arrived.getDelivered(); delivered != nil {
+		maps.DeleteFunc(delivered.values, func(source protocol.SocketKey, _ deliveredValue) bool {
+			entry := table.findEntry(source)
+			return entry != nil && entry.IsVisibleTo(tags) && !entry.IsVisibleTo(s.tags)
+		})
 	}
-	s.tags = tags
+	s.presenceSerial, s.tags = table.rewindSerial(s.presenceSerial, s.tags, tags), tags
 }

@@ -5,8 +5,8 @@ import (
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
 
-// maxRelayedValues bounds the presence values, and the departure requests, of one Events message.
-const maxRelayedValues = 64
+// maxDepartureRequests bounds the requests of one Events message.
+const maxDepartureRequests = 64
 
 // tryRelayFrame reports whether the socket's relay has consumed the frame.
 func (s *socket) tryRelayFrame(event *protocol.Event) bool {
@@ -30,14 +30,15 @@ func (s *socket) tryRelayFrame(event *protocol.Event) bool {
 	return class != protocol.FrameEvent || s.isRepetition(event.Payload)
 }
 
-// isRepetition applies [protocol.Relay.Repetition]. It searches from the newest value, because clients repeat what they have just received.
+// isRepetition applies [protocol.Relay.Repetition] to the values of other sockets.
+// It searches from the newest value, because clients repeat what they have just received.
 func (s *socket) isRepetition(payload []byte) bool {
 	author, isFound := s.relay.FindAuthor(payload)
 	if !isFound || s.stream.presence == nil {
 		return false
 	}
-	for element := s.stream.presence.entries.Back(); element != nil; element = element.Prev() {
-		if s.relay.IsValueOf(&getPresenceEntry(element).PresenceValue, author) {
+	for entry := range s.stream.presence.scanBackward() {
+		if s.relay.IsValueOf(&entry.PresenceValue, author) && entry.GetSocket() != s.getPresenceKey() {
 			return true
 		}
 	}
@@ -49,11 +50,18 @@ func (s *socket) relayPresence(value protocol.PresenceValue) {
 	st := s.stream
 	st.worker.relays.valueCount++
 	s.relayedSeq, value.Version = value.Version, protocol.MinRelayedVersion+st.worker.relays.valueCount
-	if st.ensurePresenceTable().setOwnValue(value) {
+	table := st.ensurePresenceTable()
+	previousCount := len(table.bySource)
+	entry, isNew := table.setOwnValue(value, st.worker.loop.Now())
+	if isNew {
 		st.requestPresenceRound()
 	}
 	if s.relay != nil && s.relay.HasDeparture {
 		st.holdsPresence = false
+		if len(table.bySource) > previousCount { // Without a value of the socket, the owner would derive no departure.
+			table.markUnconfirmed(entry)
+			entry.revokesPosition = true
+		}
 	}
 	if !st.holdsPresence {
 		st.queueSend()
@@ -102,9 +110,9 @@ func (st *stream) takeRelayedPresence(message *protocol.Events) {
 		return
 	}
 	if st.presence.hasUnsent() {
-		message.Presence = st.presence.takeUnsent(message.Presence, st.isMissingOnHost, maxRelayedValues)
+		message.Presence = st.presence.takeUnsent(message.Presence, st.isMissingOnHost)
 	}
-	message.Departures = st.presence.departures.takeUnsent(maxRelayedValues)
+	message.Departures = st.presence.departures.takeUnsent(maxDepartureRequests)
 	if st.presence.hasUnsent() || st.presence.hasUnsentDepartures() {
 		st.queueSend()
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
 // presenceTable holds the latest value of each of a room's sockets, in the order
@@ -17,16 +18,19 @@ type presenceTable struct {
 	entries    list.List // of *presenceEntry, by ascending serial
 	bySource   map[protocol.SocketKey]*list.Element
 	lastSerial uint64
+	digests    scopeDigests
+	// unconfirmedCount counts the entries with isUnconfirmed.
+	unconfirmedCount int
 	// firstUnsentSerial, unless zero, is at most the serial of any own value that the host lacks.
 	firstUnsentSerial uint64
 	// lastOmittedSerial says that up to it, the host also lacks the unsent values that are not relayed.
 	lastOmittedSerial uint64
-	// unsentRepetitions lists the sources whose own values the host lacks although their serials are old.
-	unsentRepetitions []protocol.SocketKey
-	departures        pendingDepartures
-	// arrivals has the sockets that still have a [deliveredPresence], oldest first.
-	arrivals       []*socket
-	departureWaits []departureWait
+	// unsentSources lists the sources whose values the host lacks although their serials are old.
+	unsentSources []protocol.SocketKey
+	departures    pendingDepartures
+	// arrivals has the sockets with a [deliveredPresence], and lastClose is nil before the stream's first transfer.
+	arrivals  slicesx.OrderedSet[*socket]
+	lastClose *closeRecord
 	// needsRound says that a value was set after the start of the last round.
 	needsRound    bool
 	lastRoundTime env.Instant
@@ -34,9 +38,11 @@ type presenceTable struct {
 
 type presenceEntry struct {
 	protocol.PresenceValue
-	serial uint64
-	// isAdopted says that a socket of the stream has set the value on an earlier connection.
-	isAdopted bool
+	entryHistory
+	// isUnconfirmed says that the room's owner may lack the value: see presence_offer.go.
+	isUnconfirmed bool
+	// revokesPosition says that the owner, which has not changed since, may have no value of the socket from which to derive its departure.
+	revokesPosition bool
 }
 
 func (e *presenceEntry) isRepeatedBy(value *protocol.PresenceValue) bool {
@@ -46,44 +52,54 @@ func (e *presenceEntry) isRepeatedBy(value *protocol.PresenceValue) bool {
 func getPresenceEntry(element *list.Element) *presenceEntry { return element.Value.(*presenceEntry) }
 
 func newPresenceTable() *presenceTable {
-	return &presenceTable{bySource: map[protocol.SocketKey]*list.Element{}}
+	return &presenceTable{bySource: map[protocol.SocketKey]*list.Element{}, digests: scopeDigests{}}
 }
 
-// setValue copies value into the table, unless that has the same or a higher rank.
+// findEntry returns nil if source has no value. It accepts a nil table.
+func (t *presenceTable) findEntry(source protocol.SocketKey) *presenceEntry {
+	if t != nil {
+		if element := t.bySource[source]; element != nil {
+			return getPresenceEntry(element)
+		}
+	}
+	return nil
+}
+
+// setValue copies value into the table, unless that has the same or a higher rank, and returns the entry of its socket.
 // A value that only repeats the one from its socket's previous connection keeps that one's serial, and is not new.
-func (t *presenceTable) setValue(value protocol.PresenceValue) (isNew bool) {
+func (t *presenceTable) setValue(value protocol.PresenceValue, now env.Instant) (entry *presenceEntry, isNew bool) {
 	element := t.bySource[value.GetSocket()]
 	if element == nil {
 		element = t.entries.PushBack(new(presenceEntry))
 		t.bySource[value.GetSocket()] = element
-	} else if entry := getPresenceEntry(element); entry.GetRank() >= value.GetRank() {
-		return false
+	} else if entry = getPresenceEntry(element); entry.GetRank() >= value.GetRank() {
+		return entry, false
 	} else if entry.isRepeatedBy(&value) {
 		value.Payload = entry.Payload
-		*entry = presenceEntry{PresenceValue: value, serial: entry.serial}
+		entry.PresenceValue = value
 		t.reconsiderValue(entry)
-		return false
+		return entry, false
 	}
 	t.lastSerial++
-	entry := getPresenceEntry(element)
+	entry = getPresenceEntry(element)
+	t.digests.replaceValue(entry, &value, t.lastSerial, now)
 	value.Payload = append(entry.Payload[:0], value.Payload...)
-	*entry = presenceEntry{PresenceValue: value, serial: t.lastSerial}
+	entry.PresenceValue = value
 	t.entries.MoveToBack(element)
-	return true
+	return entry, true
 }
 
-// takeValue removes the value of source, and returns it or nil.
-func (t *presenceTable) takeValue(source protocol.SocketKey) *protocol.PresenceValue {
-	for _, s := range t.arrivals { // A list can have a value that the table has not received.
-		delete(s.session.arrival.delivered, source)
-	}
+// takeEntry removes the entry of source, and returns it or nil.
+func (t *presenceTable) takeEntry(source protocol.SocketKey) *presenceEntry {
 	element := t.bySource[source]
 	if element == nil {
 		return nil
 	}
+	entry := getPresenceEntry(element)
 	t.entries.Remove(element)
 	delete(t.bySource, source)
-	return &getPresenceEntry(element).PresenceValue
+	t.digests.addDigest(entry.Scope, -entry.digest)
+	return entry
 }
 
 // scanAfter iterates over the entries above serial, in time proportional to their number.
@@ -99,14 +115,39 @@ func (t *presenceTable) scanAfter(serial uint64) iter.Seq[*presenceEntry] {
 	}
 }
 
+// scanBackward iterates over the entries from the newest.
+func (t *presenceTable) scanBackward() iter.Seq[*presenceEntry] {
+	return func(yield func(*presenceEntry) bool) {
+		for element := t.entries.Back(); element != nil && yield(getPresenceEntry(element)); {
+			element = element.Prev()
+		}
+	}
+}
+
+// rewindSerial returns the serial from which a socket at serial continues when its tags change.
+// That precedes the first value that only the new tags let it see.
+func (t *presenceTable) rewindSerial(serial uint64, oldTags, newTags []string) uint64 {
+	if serial == awaitingTags || serial == 0 {
+		return 0
+	}
+	if t.digests.hasNewScope(oldTags, newTags) {
+		for entry := range t.scanAfter(0) {
+			if entry.IsVisibleTo(newTags) && !entry.IsVisibleTo(oldTags) {
+				return min(serial, entry.serial-1)
+			}
+		}
+	}
+	return serial
+}
+
 // setOwnValue is setValue for a value that the host lacks.
-func (t *presenceTable) setOwnValue(value protocol.PresenceValue) (isNew bool) {
-	if isNew = t.setValue(value); isNew {
+func (t *presenceTable) setOwnValue(value protocol.PresenceValue, now env.Instant) (entry *presenceEntry, isNew bool) {
+	if entry, isNew = t.setValue(value, now); isNew {
 		t.firstUnsentSerial = cmp.Or(t.firstUnsentSerial, t.lastSerial)
 	} else {
-		t.unsentRepetitions = append(t.unsentRepetitions, value.GetSocket())
+		t.unsentSources = append(t.unsentSources, value.GetSocket())
 	}
-	return isNew
+	return entry, isNew
 }
 
 // markUnsentFrom follows an Attach that has the stream's own values below serial.
@@ -130,28 +171,36 @@ func (t *presenceTable) isRoundPending() bool { return t != nil && t.needsRound 
 
 // hasUnsent accepts a nil table.
 func (t *presenceTable) hasUnsent() bool {
-	return t != nil && (t.firstUnsentSerial != 0 || len(t.unsentRepetitions) > 0)
+	return t != nil && (t.firstUnsentSerial != 0 || len(t.unsentSources) > 0)
 }
 
-// takeUnsent fills the empty list values with up to maxCount of the unsent values that pass isSelected. They alias the table.
-func (t *presenceTable) takeUnsent(values []protocol.PresenceValue, isSelected func(*presenceEntry) bool, maxCount int) []protocol.PresenceValue {
-	for ; len(t.unsentRepetitions) > 0 && len(values) < maxCount; t.unsentRepetitions = t.unsentRepetitions[1:] {
-		if element := t.bySource[t.unsentRepetitions[0]]; element != nil && isSelected(getPresenceEntry(element)) {
-			values = append(values, getPresenceEntry(element).PresenceValue)
+// takeUnsent appends up to maxPresenceMessageBytes of the unsent values, which alias the table.
+// Of those from firstUnsentSerial, it omits the ones that fail isSelected.
+func (t *presenceTable) takeUnsent(values []protocol.PresenceValue, isSelected func(*presenceEntry) bool) []protocol.PresenceValue {
+	byteCount := 0
+	appendValue := func(entry *presenceEntry) {
+		values = append(values, entry.PresenceValue)
+		byteCount += entry.getSize()
+	}
+	for ; len(t.unsentSources) > 0 && byteCount < maxPresenceMessageBytes; t.unsentSources = t.unsentSources[1:] {
+		if entry := t.findEntry(t.unsentSources[0]); entry != nil {
+			appendValue(entry)
 		}
 	}
 	if t.firstUnsentSerial == 0 {
 		return values
 	}
 	for entry := range t.scanAfter(t.firstUnsentSerial - 1) {
-		if len(values) == maxCount {
+		if byteCount >= maxPresenceMessageBytes {
 			t.firstUnsentSerial = entry.serial
 			return values
 		}
 		if isSelected(entry) {
-			values = append(values, entry.PresenceValue)
+			appendValue(entry)
 		}
 	}
 	t.firstUnsentSerial = 0
 	return values
 }
+
+func (e *presenceEntry) getSize() int { return len(e.Payload) + len(e.Scope) + queuedOverhead }

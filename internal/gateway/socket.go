@@ -102,7 +102,7 @@ func (st *stream) addSocket(conn env.Conn, request *protocol.Request) *socket {
 		decoder: websocket.NewServerDecoder(w.getMaxMessageSize(st.room)), lastActive: w.loop.Now(), replyTime: w.loop.Now(),
 	}
 	if request.Session != "" {
-		s.session = &session{id: request.Session, fallbackID: request.FallbackSession}
+		s.session = &session{id: request.Session, fallbackID: request.FallbackSession, hadOwnValue: request.Cursor != nil && request.Cursor.HasOwnValue}
 		st.sessionCount++
 	}
 	w.sockets.addSocket(s)

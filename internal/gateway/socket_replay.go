@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/mabrook-studio/roomd/internal/gateway/httpwire"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -23,6 +24,12 @@ import (
 // cursorFormat parses a [subprotocol.Cursor]: a ticket, the two numbers of a position, and a count.
 const cursorFormat = ticketFormat + ".%x-%x.%d\n"
 
+// ownValueMark follows the position of a socket that has a presence value. It needs [protocol.Format7].
+const ownValueMark = "p"
+
+// revokedPosition precedes a value from which the owner may derive no departure. A type with departures replays no cursor of another epoch.
+const revokedPosition = string(subprotocol.KindPosition) + "0-0"
+
 // positionState says whether a session is sent positions.
 type positionState uint8
 
@@ -41,6 +48,9 @@ func parseCursor(text string) (*protocol.ReplayCursor, *httpwire.Error) {
 		return nil, nil
 	}
 	c := new(protocol.ReplayCursor)
+	if prefix, suffix, isMarked := strings.Cut(text, ownValueMark); isMarked {
+		text, c.HasOwnValue = prefix+suffix, true
+	}
 	if _, err := fmt.Sscanf(text, cursorFormat, &c.Connection.Gateway, &c.Connection.ID, &c.Epoch, &c.Seq, &c.FrameCount); err != nil {
 		return nil, httpwire.NewError(http.StatusBadRequest, "the parameter %s must be CONNECTION.POSITION.COUNT", subprotocol.CursorParameter)
 	}
@@ -68,26 +78,42 @@ func (s *socket) appendPosition() {
 		return
 	}
 	st, w := s.stream, s.stream.worker
-	stamp := uint32(st.acks.outputSeq + uint64(st.epoch))
+	stamp, hasOwnValue := uint32(st.acks.outputSeq+uint64(st.epoch)), w.view.Format >= protocol.Format7 && s.hasOwnValue()
+	if hasOwnValue {
+		stamp++
+	}
 	switch {
 	case s.session.position == positionSent && (len(w.writeBuffer) == 0 || stamp == s.session.positionStamp):
 	case s.download != nil && s.hasUnansweredRepetition(): // The client lacks the reply that the repetition replaces.
-	case st.presence != nil && len(st.presence.departures.bySource) > 0: // Only this gateway knows which departure is due.
+	case s.hasUnconfirmedPresence(): // Only this gateway knows which departures the client needs.
 	default:
 		s.session.position, s.session.positionStamp = positionSent, stamp
 		var buffer [40]byte
 		payload := strconv.AppendUint(append(buffer[:0], byte(subprotocol.KindPosition)), uint64(st.epoch), 16)
 		payload = strconv.AppendUint(append(payload, '-'), st.acks.outputSeq, 16)
+		if hasOwnValue {
+			payload = append(payload, ownValueMark...)
+		}
 		w.writeBuffer = append(websocket.AppendHeader(w.writeBuffer, websocket.OpText, true, len(payload)), payload...)
 	}
 }
 
+// hasUnconfirmedPresence reports whether the client may have a value, or await a departure, that the room's owner lacks.
+func (s *socket) hasUnconfirmedPresence() bool {
+	table, arrived := s.stream.presence, s.getArrival()
+	return table.hasUnconfirmedPresence() || arrived.isReconciling() || arrived.getDelivered().hasUnknownSource(table)
+}
+
 // appendPresenceFrame appends a value. A client that counts the room's frames must be able to tell it from those.
-func (s *socket) appendPresenceFrame(value *protocol.PresenceValue) {
+func (s *socket) appendPresenceFrame(value *presenceEntry) {
 	w, opcode := s.stream.worker, websocket.GetDataOpcode(value.Binary)
 	if !s.hasPositions() {
 		s.appendFragment(&frame{opcode: opcode, isData: true}, value.Payload, true)
 		return
+	}
+	if value.revokesPosition && s.session.position != positionUnsent {
+		s.session.position = positionUnsent
+		w.writeBuffer = websocket.AppendFrame(w.writeBuffer, websocket.OpText, []byte(revokedPosition))
 	}
 	w.writeBuffer = append(websocket.AppendHeader(w.writeBuffer, opcode, true, 1+len(value.Payload)), byte(subprotocol.KindVolatile))
 	s.appendFragmentBytes(value.Payload, true)

@@ -18,6 +18,7 @@ import (
 type session struct {
 	id, fallbackID string
 	isNew          bool // an open that was repeated has created it
+	hadOwnValue    bool // its cursor says that the socket has a presence value
 	transfer       transferState
 	position       positionState
 	// positionStamp changes with the last position that was sent.

@@ -57,10 +57,7 @@ const (
 // arrival is the state of a socket that a transfer or a replay has brought to this gateway.
 type arrival struct {
 	protocol.Rebind
-	// hasSwitched says that the client has sent a message on this connection. It gets no presence before that.
-	hasSwitched bool
-	// delivered is nil, except for a while after the switch.
-	delivered deliveredPresence
+	arrivalPresence
 }
 
 // getArrival returns nil for a socket that has opened on this connection.
@@ -72,7 +69,7 @@ func (s *socket) getArrival() *arrival {
 }
 
 // isAwaitingSwitch accepts a nil receiver.
-func (a *arrival) isAwaitingSwitch() bool { return a != nil && !a.hasSwitched }
+func (a *arrival) isAwaitingSwitch() bool { return a != nil && a.switchTime == 0 }
 
 // The old gateway.
 
@@ -138,9 +135,10 @@ func (s *socket) queueTransferRequest(deadline env.Instant) {
 	w := s.stream.worker
 	switch timeout := deadline.Sub(w.loop.Now()); {
 	case !s.canTransfer() || timeout <= 0:
-	case s.isOpenPending() || s.getArrival().isAwaitingSwitch() || s.stream.isConverting(w.loop.Now()):
+	case s.isOpenPending() || s.getArrival().isReconciling() || s.stream.isConverting(w.loop.Now()):
 		w.loop.AfterFunc(transferPostponement, func() { s.queueTransferRequest(deadline) })
 	default:
+		s.stream.flushPresence() // The new gateway needs the values to verify the client's summary.
 		request := &subprotocol.TransferRequest{Ticket: s.formatTicket(), TimeoutMilliseconds: timeout.Milliseconds()}
 		s.queueFrame(websocket.OpText, subprotocol.Message{Kind: subprotocol.KindTransfer, Transfer: request}.Append(nil))
 	}
@@ -151,18 +149,16 @@ func (s *socket) queueLastMessage() {
 	if safeguard.IsRemoved(safeguard.TransferOrder) {
 		s.discardOutput()
 	}
-	s.awaitPendingDepartures()
-	s.queueUnicast(&unicast{frame: frame{opcode: websocket.OpText}, isLastMessage: true})
-	s.queueClose(closeTransferred)
-}
-
-// prepareLastMessage appends the presence that the socket lacks. Once there is none, it makes u an ordinary frame, which lists what the socket has.
-func (s *socket) prepareLastMessage(u *unicast) {
-	if s.stream.presence != nil && s.appendPresence() {
+	// A client discards a summary above the size limit of its messages.
+	const summaryOverhead = 1
+	maxCount := s.stream.worker.getMaxMessageSize(s.stream.room)/listedValueOverhead - summaryOverhead
+	summary, isComplete := s.summarizePresence(min(max(maxCount, 0), maxListedValues))
+	if !isComplete {
+		s.queueClose(closePayloadLost)
 		return
 	}
-	u.isLastMessage = false
-	s.replacePayload(u, subprotocol.Message{Kind: subprotocol.KindEnd, Payload: s.encodeDeliveredPresence()}.Append(nil))
+	s.queueFrame(websocket.OpText, subprotocol.Message{Kind: subprotocol.KindEnd, Payload: summary.encodeSummary()}.Append(nil))
+	s.queueClose(closeTransferred)
 }
 
 // The new gateway.
@@ -199,17 +195,16 @@ func (s *socket) applyRebind(output *protocol.Output) {
 		s.abortOutput(closePayloadLost)
 		return
 	}
-	arrived.hasSwitched = arrived.Cursor != nil // A replay has no old connection, so its client gets all presence again.
-	s.session.arrival = arrived
+	s.session.arrival, arrived.rebindSeq = arrived, output.Seq
+	s.beginArrival(arrived)
 	s.subscribeToBroadcasts()
 	s.queueWelcome(&protocol.Output{Resumed: true, CanReplay: arrived.CanReplay, FrameCount: output.FrameCount})
 }
 
 // completeSwitch takes the first message after the welcome of a transfer.
 func (s *socket) completeSwitch(message subprotocol.Message) {
-	s.session.arrival.hasSwitched = true
-	if message.Kind == subprotocol.KindSwitch && !safeguard.IsRemoved(safeguard.TransferPresence) {
-		s.adoptDeliveredPresence(message.Payload)
+	if message.Kind != subprotocol.KindSwitch {
+		message.Payload = nil
 	}
-	s.markDirty()
+	s.adoptSummary(message.Payload)
 }

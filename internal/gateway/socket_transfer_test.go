@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"encoding/base64"
 	"strings"
 	"testing"
 	"time"
@@ -36,10 +37,11 @@ func (c *cluster) openArrival() (*client, *attachment) {
 	c.host.isHolding = true
 	arrived := c.openSession(transferQuery + "99-1")
 	a := c.host.getLastAttachment()
-	require.Equal(c.t, otherGatewaySocket, a.events[0].Request.Replaces)
+	open := a.events[len(a.events)-1]
+	require.Equal(c.t, otherGatewaySocket, open.Request.Replaces)
 	a.committedCount++
 	payload := wire.Append(nil, &protocol.Rebind{Origin: otherGatewaySocket, OriginStream: 1, Count: 1, Epoch: a.host.epoch})
-	a.sendOutputs(protocol.Output{Kind: protocol.OutputRebind, Socket: a.getSocket(0), Payload: payload})
+	a.sendOutputs(protocol.Output{Kind: protocol.OutputRebind, Socket: a.getSocket(len(a.events) - 1), Payload: payload})
 	c.host.isHolding = false
 	c.RunFor(settleTime)
 	require.True(c.t, decodeWelcome(c.t.(*testing.T), arrived).Transferred)
@@ -132,35 +134,6 @@ func TestArrivalSkipsValuesUpToThoseOfItsPreviousGateway(t *testing.T) {
 	}
 }
 
-func TestLastMessageWaitsForADepartureThatTheNewGatewayMayNotDeliver(t *testing.T) {
-	for _, isRequested := range []bool{false, true} {
-		c := startTransferCluster(t, protocol.Format6)
-		alice := c.openSession(transferableQuery)
-		a := c.host.getLastAttachment()
-		newClear := func(notice protocol.DepartureNotice) protocol.Output {
-			return protocol.Output{Kind: protocol.OutputClearPresence, Socket: otherGatewaySocket, Payload: notice.EncodePayload()}
-		}
-		a.sendPresence(otherGatewaySocket, 1, "cursor")
-		c.RunFor(settleTime)
-		a.sendOutputs(
-			newClear(protocol.DepartureNotice{Stage: protocol.DepartureDue, Version: 1, Epoch: 1}),
-			protocol.Output{Kind: protocol.OutputClose, Socket: a.getSocket(0), Code: protocol.CloseRebound},
-		)
-		c.RunFor(streamLinger + 500*time.Millisecond)
-		require.Equal(t, []string{"mcursor"}, alice.messages[1:])
-		require.False(t, c.getStream(testRoom).isEnding)
-
-		a.sendOutputs(newClear(protocol.DepartureNotice{Stage: protocol.DepartureDone, Version: 1, HasFrame: true, IsRequested: isRequested}), newBroadcast("left"))
-		if isRequested {
-			c.expectClose(alice, protocol.CloseTryAgainLater, "lost output")
-			assert.Equal(t, []string{"mcursor"}, alice.messages[1:])
-		} else {
-			c.expectClose(alice, protocol.CloseTryAgainLater, "session transferred")
-			assert.Equal(t, []string{"mcursor", "x"}, alice.messages[1:])
-		}
-	}
-}
-
 func TestTransferThatTheRoomRefusesIsNotCountedAsACloseByTheRoom(t *testing.T) {
 	c := startTransferCluster(t, protocol.Format6)
 	c.host.isHolding = true
@@ -190,18 +163,12 @@ func TestArrivalSkipsAValueThatItsGatewayGetsLongAfterTheSwitch(t *testing.T) {
 	}
 	assert.Equal(t, []string{"mnew"}, arrived.messages[1:])
 	c.RunFor(protocol.StallTimeout)
-	assert.Empty(t, c.getStream(testRoom).presence.arrivals, "the table has caught up with the list")
+	assert.Empty(t, c.getStream(testRoom).presence.arrivals.Items, "the table has caught up with the list")
 }
 
 func TestListOfDeliveredValuesIsReleased(t *testing.T) {
 	source := protocol.SocketKey{Gateway: 0x99, ID: 2}
 	for name, endList := range map[string]func(*cluster, *client, *attachment){
-		"at its maximum age": func(c *cluster, arrived *client, _ *attachment) {
-			for range maxListAge / protocol.StallTimeout {
-				arrived.sendText("p")
-				c.RunFor(protocol.StallTimeout)
-			}
-		},
 		"if its source closes": func(_ *cluster, _ *client, a *attachment) {
 			a.sendOutputs(protocol.Output{Kind: protocol.OutputClearPresence, Socket: source})
 		},
@@ -213,11 +180,12 @@ func TestListOfDeliveredValuesIsReleased(t *testing.T) {
 			arrived.sendText("s" + encodeDeliveredValues(protocol.PresenceValue{Source: source, Version: 5}))
 			a.sendPresence(source, 3, "older")
 			c.RunFor(protocol.StallTimeout + settleTime)
-			table := c.getStream(testRoom).presence
-			require.Len(t, table.arrivals, 1)
+			table, w := c.getStream(testRoom).presence, c.getStream(testRoom).worker
+			require.Len(t, table.arrivals.Items, 1)
 			endList(c, arrived, a)
 			c.RunFor(protocol.StallTimeout)
-			assert.Empty(t, table.arrivals)
+			assert.Empty(t, table.arrivals.Items)
+			assert.Zero(t, w.deliveredPresence.Used)
 		})
 	}
 }
@@ -230,14 +198,12 @@ func TestListOfDeliveredValuesIsReleasedIfItsSourceClosesBeforeAnyValueArrives(t
 	c.RunFor(settleTime)
 	a.sendOutputs(protocol.Output{Kind: protocol.OutputClearPresence, Socket: source})
 	c.RunFor(protocol.StallTimeout)
-	assert.Zero(t, len(c.getStream(testRoom).presence.arrivals))
+	assert.Zero(t, len(c.getStream(testRoom).presence.arrivals.Items))
 }
 
-// encodeDeliveredValues returns the last message of a gateway that has delivered value.
+// encodeDeliveredValues returns the last message of a gateway of release 0.6.0 that has delivered value.
 func encodeDeliveredValues(value protocol.PresenceValue) string {
-	previous := &socket{stream: &stream{fanout: fanout{presence: newPresenceTable()}}}
-	previous.stream.presence.setValue(value)
-	return string(previous.encodeDeliveredPresence())
+	return base64.RawURLEncoding.EncodeToString(wire.Append([]byte{1}, &listedValue{value.GetSocket(), describeValue(&value)}))
 }
 
 // runConversion reports a step of a migration every second, for duration.

@@ -95,7 +95,7 @@ func (st *stream) handleTick(now env.Instant) {
 		return
 	}
 	st.enforceDeadlines(now)
-	if st.isIdle() && !st.presence.hasDepartureWait() && (now.Sub(st.lastUsed) >= streamLinger || st.worker.isDraining) {
+	if st.isIdle() && !st.isHoldingPresence(now) && (now.Sub(st.lastUsed) >= streamLinger || st.worker.isDraining) {
 		st.beginEnd()
 	}
 	st.retryAttach(now)

@@ -61,6 +61,8 @@ type worker struct {
 	mirroredLinkCount int
 
 	input, reassembly, largeMessages, output budget.Budget
+	// deliveredPresence counts the differences between transferred clients and their streams' presence tables.
+	deliveredPresence budget.Budget
 	// uploadingSockets have had a reservation since the last sweep.
 	uploadingSockets []*socket
 	// uploadingRequests have an incomplete body.
@@ -128,6 +130,7 @@ func newWorker(g *Gateway, loop env.Loop, workerCount int) *worker {
 		largeMessages: budget.Budget{Limit: max(1, g.config.LargeMessageLimit/workerCount)},
 		output:        budget.Budget{Limit: max(1, g.config.OutputLimit/workerCount)},
 	}
+	w.deliveredPresence.Limit = w.output.Limit / deliveredLimitDivisor
 	w.permits = newPermitIssuer(w)
 	w.compressor = compression.NewCompressor(loop, w.output.Limit/compressionCacheDivisor)
 	w.attachJob = env.NewBatchJob(loop, w.attachQueuedStreams)

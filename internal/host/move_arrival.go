@@ -199,6 +199,7 @@ func (r *room) completeIncoming(commit *protocol.HandoffCommit) {
 		h.ReportFault(app.Fault{Room: r.id, Cause: commit.FaultCause})
 	}
 	r.saveLostPeriods(commit.LostPeriods)
+	r.presence.MergeValues(nil, commit.Presence, nil)
 	r.startServing(&commit.Header, commit.Outbox, commit.Tombstone)
 	r.startConstruction(app.EventConstruct, commit.Objects, func() { h.work.FinishWork(move.work) })
 }

@@ -172,7 +172,7 @@ func (m *outgoingMove) completeMove() {
 	commit := protocol.HandoffCommit{
 		HandoffID: m.id, Header: r.header, PauseNanoseconds: int64(pause), Objects: m.objects,
 		FaultCause: h.containment.findCause(r.id), Tombstone: h.tombstones[r.getShard()], LostPeriods: h.lostPeriods[r.getShard()],
-		Outbox: r.outbox.ExportSegments(&h.outboxEncoder),
+		Outbox: r.outbox.ExportSegments(&h.outboxEncoder), Presence: r.exportPresence(),
 	}
 	commit.Writes, commit.HasCache = m.cache.GetDelta()
 	header := &commit.Header

@@ -25,7 +25,8 @@ func (r *room) clearPresence(output *protocol.Output) {
 
 // queueRequestedDepartures omits the requests that a queued event or an output after
 // outputAck answers, because all gateways of a room can request the same departure.
-func (r *room) queueRequestedDepartures(requests []protocol.DepartureRequest, outputAck uint64) {
+func (s *stream) queueRequestedDepartures(requests []protocol.DepartureRequest, outputAck uint64) {
+	r, mayBeSpilled := s.room, outputAck < s.spilledSeq // An earlier departure may then be only in the store.
 	answeredVersions := make(map[protocol.SocketKey]uint64)
 	recordAnswer := func(source protocol.SocketKey, version uint64) {
 		answeredVersions[source] = max(answeredVersions[source], version)
@@ -46,7 +47,7 @@ func (r *room) queueRequestedDepartures(requests []protocol.DepartureRequest, ou
 			_, hasEarlierDeparture := answeredVersions[value.GetSocket()]
 			r.queueEvent(nil, app.Event{
 				Kind: app.EventDeparture, Object: request.Object, Presence: &value,
-				IsRequested: true, IsReplacement: hasEarlierDeparture || request.IsReplacement,
+				IsRequested: true, IsReplacement: hasEarlierDeparture || mayBeSpilled || request.IsReplacement,
 			})
 		}
 	}

@@ -52,6 +52,21 @@ func (r *room) returnPresence(value protocol.PresenceValue) {
 	}
 }
 
+// exportPresence returns up to targetMessageBytes of values for the target of a move, if a socket may have no gateway.
+// Any other gateway would offer such a value too, but the room may have none.
+func (r *room) exportPresence() []protocol.PresenceValue {
+	if !r.hasSuspendedSockets() && r.streams.countAttached() == len(r.streams) {
+		return nil
+	}
+	values, byteCount := r.presence.ListValues(nil), 0
+	for index, value := range values {
+		if byteCount += len(value.Payload) + len(value.Scope) + frameOverheadBytes; byteCount > targetMessageBytes {
+			return values[:index]
+		}
+	}
+	return values
+}
+
 // logUnacknowledgedPresence adds to the pending commit the values that their own
 // gateway may not have. The commit ends the replay of their events.
 func (r *room) logUnacknowledgedPresence() {
@@ -86,9 +101,38 @@ func (s *stream) acceptPresence(values []protocol.PresenceValue, outputAck uint6
 	for output := range r.iterateClears(outputAck) {
 		isCleared[output.Socket] = true
 	}
+	// A broadcast omits the gateway that has relayed a value. That needs one that another has offered, and a socket's first as a confirmation.
+	var returned []protocol.SocketKey
+	for _, value := range values {
+		if value.IsRelayed() && (value.Source.Gateway != s.getState().Gateway || r.presence.FindValue(value.GetSocket()) == nil) {
+			returned = append(returned, value.GetSocket())
+		}
+	}
 	merged := r.presence.MergeValues(r.host.mergedPresence, values, isCleared)
 	r.broadcastPresence(merged)
+	r.returnRelayedPresence(returned)
 	r.host.mergedPresence = wire.RecycleList(merged)
+}
+
+// returnRelayedPresence sends the current value of each of sources to the gateway that has relayed it, with that link's next write.
+func (r *room) returnRelayedPresence(sources []protocol.SocketKey) {
+	if len(sources) == 0 {
+		return
+	}
+	for _, s := range r.streams {
+		if s.needsPresence { // as after broadcastPresence for a stream that is detached or congested
+			continue
+		}
+		var values []protocol.PresenceValue
+		for _, source := range sources {
+			if value := r.presence.FindValue(source); value != nil && !s.lacksPresence(*value) {
+				values = append(values, *value)
+			}
+		}
+		if len(values) > 0 && s.isSubscribed() {
+			s.link.SendLazily(&protocol.Presence{StreamHeader: s.buildHeader(), Values: values})
+		}
+	}
 }
 
 // recordSentClear takes an output that is not in the outbox. Suppose that a partition delays a socket's close on its way

@@ -228,7 +228,7 @@ func (s *stream) receiveEvents(message *protocol.Events) {
 		s.queueInputs(message)
 	}
 	if len(message.Departures) > 0 && r.phase == phaseServing {
-		r.queueRequestedDepartures(message.Departures, message.OutputAck)
+		s.queueRequestedDepartures(message.Departures, message.OutputAck)
 		r.runTurns()
 	}
 }

@@ -14,9 +14,9 @@ import (
 //  2. The owner queues the departure of its own value, if it has one. A gateway sends its request
 //     if its value is newer or the close ran in an earlier epoch, and again after each Attached.
 //  3. The departure's turn emits another OutputClearPresence with a DepartureDone notice, and then the broadcast.
-//     A gateway discards that broadcast if it awaits a newer departure, or if another gateway has requested it.
+//     Every gateway delivers that, whoever has requested it, unless it awaits a newer departure. A client can thus change gateways meanwhile.
 //
-// A socket's second departure is no broadcast, but the Replacement in its notice.
+// A socket's second departure is no broadcast, but the Replacement in its notice. Only a gateway that awaits it delivers it.
 
 // DepartureStage is the kind of a [DepartureNotice].
 type DepartureStage uint8

@@ -142,6 +142,8 @@ type HandoffCommit struct {
 	Tombstone *Tombstone
 	// LostPeriods are those of the room's shard.
 	LostPeriods []LostPeriod
+	// Presence has the values that no gateway may offer to the target, or is empty.
+	Presence []PresenceValue
 }
 
 func (*HandoffCommit) Type() MessageType { return TypeHandoffCommit }
@@ -163,6 +165,9 @@ func (m *HandoffCommit) VisitFields(c *wire.Codec) {
 		wire.Optional(c, &m.Tombstone)
 	}
 	VisitLostPeriods(c, &m.LostPeriods)
+	if c.HasMoreIf(len(m.Presence) > 0) {
+		wire.List(c, &m.Presence)
+	}
 }
 
 // HandoffAbort refuses an offer or ends a move. Either end may send it. A source

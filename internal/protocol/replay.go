@@ -12,6 +12,8 @@ type ReplayCursor struct {
 	Epoch      Epoch
 	Seq        uint64
 	FrameCount uint64
+	// HasOwnValue says that the socket has a presence value. Only a gateway has this field.
+	HasOwnValue bool
 }
 
 func (r *ReplayCursor) VisitFields(c *wire.Codec) {

@@ -220,7 +220,7 @@ type Events struct {
 	HasOneSocket bool
 	// LaggingSocketCount of the stream's SocketCount sockets are far behind the room's output.
 	SocketCount, LaggingSocketCount uint32
-	// Presence holds the values that the gateway has set by a [Relay], or omitted from its Attach. They precede Events.
+	// Presence holds the values that the gateway has set by a [Relay], omitted from its Attach, or found the owner to lack. They precede Events.
 	Presence []PresenceValue
 	// IsFinal says that Events closes the stream's last socket. The host then ends the stream, as for [Attach.End].
 	IsFinal bool

@@ -80,7 +80,7 @@ func TestDepartureFollowsTheLastCursorThatIsRelayedDuringAClose(t *testing.T) {
 				require.Equal(t, []string{"cursor 1", "left cursor 1"}, r.remoteViewer.messages)
 			} else {
 				require.Equal(t, []string{"cursor 2", "left cursor 2"}, r.localViewer.messages)
-				require.Empty(t, r.remoteViewer.messages)
+				require.Equal(t, []string{"left cursor 2"}, r.remoteViewer.messages)
 			}
 		})
 	}
