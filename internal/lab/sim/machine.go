@@ -146,6 +146,9 @@ func (m *machine) startRole(config node.Config) (closableNode, error) {
 		if shape.hasMailboxes {
 			types = append(types, proberoom.MailboxType)
 		}
+		if m.cluster.sim.profile.checksPresence {
+			types = append(types, proberoom.PresenceTypes...)
+		}
 		if m.schemaOptions != nil {
 			types = append(types, schemaroom.NewType(*m.schemaOptions))
 		}

@@ -143,6 +143,9 @@ func (s *simulation) runScenario() {
 	if s.profile.copiesRooms {
 		s.clients = append(s.clients, &copyClient{sim: s})
 	}
+	if s.profile.checksPresence {
+		s.clients = append(s.clients, &presenceClient{sim: s})
+	}
 	if s.profile.sendsMessages {
 		s.clients = append(s.clients, &messageClient{sim: s})
 	}
