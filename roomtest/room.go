@@ -105,9 +105,9 @@ func newApplication(t reporter, roomType *roomd.Type) app.Application {
 }
 
 // Hibernate discards the room's instances and cached keys, and keeps its epoch. As
-// on a host, it has no effect while a task is pending.
+// on a host, it has no effect while a task or a script's timer is pending.
 func (r *Room) Hibernate() {
-	if len(r.host.Tasks) == 0 {
+	if len(r.host.Tasks) == 0 && !r.host.Timers.IsPending {
 		r.host.ReloadRoom()
 	}
 }
@@ -161,7 +161,7 @@ func (r *Room) AdvanceClock(duration time.Duration) {
 	r.group.setClock(end)
 }
 
-// findNextWork returns the earliest delivery or alarm of any room. runWork is nil if there is none.
+// findNextWork returns the earliest delivery, alarm or timer of any room. runWork is nil if there is none.
 func (g *group) findNextWork() (dueTime time.Time, runWork func()) {
 	if message := g.findNextMessage(); message != nil {
 		dueTime, runWork = message.retryTime, func() { g.deliverMessage(message) }
@@ -169,6 +169,9 @@ func (g *group) findNextWork() (dueTime time.Time, runWork func()) {
 	for _, room := range g.rooms {
 		if alarmTime := time.UnixMilli(room.host.AlarmTime); room.host.AlarmTime != 0 && (runWork == nil || alarmTime.Before(dueTime)) {
 			dueTime, runWork = alarmTime, func() { room.runEvent(app.Event{Kind: app.EventAlarm}) }
+		}
+		if timerTime := time.Unix(0, int64(room.host.Timers.DueTime)); room.host.Timers.IsPending && (runWork == nil || timerTime.Before(dueTime)) {
+			dueTime, runWork = timerTime, func() { room.runEvent(app.Event{Kind: app.EventTimer}) }
 		}
 	}
 	return dueTime, runWork
@@ -257,7 +260,7 @@ func (r *Room) runEvent(event app.Event) *app.Effects {
 	undisturbedCount, turnLimit := 0, 0
 	for {
 		if undisturbedCount >= turnLimit {
-			r.disturbRoom()
+			r.disturbRoom(&event)
 			undisturbedCount, turnLimit = 0, turnLimit+1
 		}
 		effects := r.runTurn(event)
@@ -271,9 +274,10 @@ func (r *Room) runEvent(event app.Event) *app.Effects {
 	}
 }
 
-func (r *Room) disturbRoom() {
+func (r *Room) disturbRoom(event *app.Event) {
 	switch {
 	case r.beforeTurn == nil:
+	case event.Kind == app.EventTimer: // It would only construct the instances again, and no timer would ever run.
 	case len(r.host.Tasks) > 0:
 		r.host.DiscardInstances()
 	default:

@@ -31,7 +31,7 @@ func (r *Room) InterruptMigration(request roomd.Request, stepCount int) {
 	input := newRequestEvent(protocol.EventRequest, r.gateway.allocateConnection().ID, request)
 	event := app.Event{Gateway: r.gateway.incarnation, Stream: streamID, Seq: r.gateway.eventSeq + 1, Input: input}
 	for committedCount := 0; committedCount < stepCount; {
-		r.disturbRoom()
+		r.disturbRoom(&event)
 		effects := r.runTurn(event)
 		if effects.Migrations == nil {
 			r.t.Fatalf("roomtest: the request needed %d steps of a migration; expected at least %d", committedCount, stepCount)

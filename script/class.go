@@ -23,6 +23,7 @@ func (c *class) buildType() *roomd.Type {
 		MaxMessageSize: c.MaxMessageSize, MaxStorageSize: c.MaxStorageSize,
 		ResumeGracePeriod: time.Duration(c.ResumeGracePeriod) * time.Millisecond,
 	}
+	t.Internal.NewEnvironment = c.newRoom
 	for _, name := range c.Tasks {
 		t.Tasks[name] = func(ctx context.Context, task roomd.Task) ([]byte, error) { return c.runTask(ctx, name, task) }
 	}
@@ -69,11 +70,18 @@ func (c *class) buildStep(name string) func(roomd.Object, roomd.Step) (string, e
 	}
 }
 
-// callStatic runs a function that needs no instance, in any runtime. It gets the class and the handle of object, before args.
+// callStatic runs a function that needs no instance. It gets the class and the handle of object, before args.
+// Without an object, it runs in any runtime.
 func (c *class) callStatic(object *roomd.Object, readResult func(quickjs.Args), name string, args ...any) error {
-	session := &room{program: c.program, isStatic: true}
-	defer session.close()
-	return session.runTurn(object, func(r *runtime) error {
+	var m *room
+	if object != nil {
+		m = getRoom(*object)
+	} else {
+		m = &room{program: c.program}
+		defer m.OnDiscard()
+		defer m.EndTransaction(nil)
+	}
+	return m.runCall(callScope{object: object}, func(r *runtime) error {
 		var handle any
 		if object != nil {
 			handle = r.addHandle(*object)

@@ -4,18 +4,16 @@ import (
 	"net/http"
 
 	"github.com/mabrook-studio/roomd"
-	"github.com/mabrook-studio/roomd/script/internal/pool"
 	"github.com/mabrook-studio/roomd/script/internal/quickjs"
 )
 
 // handler is the [roomd.Handler] of an object whose instance is in JavaScript.
 type handler struct {
 	*class
-	// room is nil until a child's first use, because New cannot reach the root's handler while that is being constructed.
-	room *room
-	// The instance has the ID instanceID in the runtime of lease. Once the room has another lease, it must be constructed again.
-	lease      *pool.Lease[*runtime]
+	room       *room
 	instanceID int
+	// origin is the handle that the constructor got. It only identifies the instance.
+	origin roomd.Object
 }
 
 // messageHandler is a separate type, so that the messages for a class without onMessage stay pending.
@@ -27,73 +25,37 @@ type scriptHandler interface{ getHandler() *handler }
 func (h *handler) getHandler() *handler { return h }
 
 func (c *class) newHandler(object roomd.Object) (roomd.Handler, error) {
-	h := &handler{class: c}
-	if object.Path() == "" {
-		h.room = &room{program: c.program}
-		if err := h.room.runTurn(&object, func(r *runtime) error { return h.ensureInstance(r, object) }); err != nil {
-			h.OnDiscard()
-			return nil, err
-		}
-	}
-	if c.Functions["onMessage"] {
+	h := &handler{class: c, room: getRoom(object), origin: object}
+	err := h.room.runCall(callScope{&object, h}, func(r *runtime) error {
+		h.instanceID = r.addMember(h.room)
+		h.room.handlers[h.instanceID] = h
+		return r.call(nil, "construct", h.index, h.instanceID, r.addHandle(object))
+	})
+	switch {
+	case err != nil:
+		return nil, err // That fails the turn, which discards the room with all that it has in the runtime.
+	case c.Functions["onMessage"]:
 		return messageHandler{h}, nil
 	}
 	return h, nil
 }
 
-func findRoom(object roomd.Object) (*room, error) {
-	root, err := findRoot(object)
+// findHandler constructs the object's instance if necessary.
+func findHandler(object roomd.Object) (*handler, error) {
+	instance, err := roomd.GetInstance[scriptHandler](object)
 	if err != nil {
 		return nil, err
 	}
-	instance, err := roomd.GetInstance[scriptHandler](root)
-	if err != nil {
-		return nil, err
-	}
-	return instance.getHandler().room, nil
-}
-
-func (h *handler) ensureInstance(r *runtime, object roomd.Object) error {
-	if h.room = r.room; h.lease == r.room.lease {
-		return nil
-	}
-	h.discardInstance()
-	r.lastInstanceID++
-	h.lease, h.instanceID = r.room.lease, r.lastInstanceID
-	err := r.call(nil, "construct", h.index, h.instanceID, r.addHandle(object))
-	if err != nil {
-		h.discardInstance()
-	}
-	return err
-}
-
-func (h *handler) discardInstance() {
-	if h.lease != nil {
-		h.lease.DiscardInstance(h.instanceID)
-		h.lease = nil
-	}
+	return instance.getHandler(), nil
 }
 
 // OnDiscard implements [roomd.Discarder].
-func (h *handler) OnDiscard() {
-	h.discardInstance()
-	if h.IsRoot {
-		h.room.close()
-	}
-}
+func (h *handler) OnDiscard() { h.room.lease.DiscardInstance(h.instanceID) }
 
 // callMethod calls a dispatcher of prelude/dispatch.ts with the instance's ID, the handle of object, and args.
 // A [roomd.Socket] among those becomes a handle.
-func (h *handler) callMethod(object roomd.Object, readResult func(quickjs.Args), name string, args ...any) (err error) {
-	if h.room == nil {
-		if h.room, err = findRoom(object); err != nil {
-			return err
-		}
-	}
-	return h.room.runTurn(&object, func(r *runtime) error {
-		if err := h.ensureInstance(r, object); err != nil {
-			return err
-		}
+func (h *handler) callMethod(object roomd.Object, readResult func(quickjs.Args), name string, args ...any) error {
+	return h.room.runCall(callScope{&object, h}, func(r *runtime) error {
 		allArgs := append(make([]any, 0, 2+len(args)), h.instanceID, r.addHandle(object))
 		for _, arg := range args {
 			if socket, isSocket := arg.(roomd.Socket); isSocket {
@@ -111,11 +73,11 @@ func (h *handler) OnOpen(object roomd.Object, socket roomd.Socket, request *room
 
 // callOnToken implements [roomd.Type.OnToken].
 func callOnToken(object roomd.Object, socket roomd.Socket, request *roomd.Request) error {
-	instance, err := roomd.GetInstance[scriptHandler](object)
+	h, err := findHandler(object)
 	if err != nil {
 		return err
 	}
-	return instance.getHandler().callMethod(object, nil, "onToken", socket, convertRequest(request))
+	return h.callMethod(object, nil, "onToken", socket, convertRequest(request))
 }
 
 func (h *handler) OnFrame(object roomd.Object, socket roomd.Socket, frame roomd.Frame) error {
@@ -129,7 +91,7 @@ func (h *handler) OnClose(object roomd.Object, socket roomd.Socket, status roomd
 func (h *handler) OnChildOpen(object roomd.Object, name string, request *roomd.Request) error {
 	var hasMethod bool
 	err := h.callMethod(object, func(result quickjs.Args) { hasMethod = result.GetBool(0) }, "onChildOpen", name, convertRequest(request))
-	if err == nil && (!hasMethod || name == timerChildName) {
+	if err == nil && !hasMethod {
 		return roomd.BaseHandler{}.OnChildOpen(object, name, request)
 	}
 	return err

@@ -1,104 +1,156 @@
 package script
 
 import (
-	"errors"
-	"sync"
+	"cmp"
+	"time"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/engine"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/script/internal/pool"
+	"github.com/mabrook-studio/roomd/script/internal/quickjs"
 )
 
-// memoryReportStep is the change of a room's estimated size at which the host learns of it.
-const memoryReportStep = 32 << 10
-
-// room keeps the instances of one room in one runtime, so that they can call each other. It lasts as long as the root's handler.
+// room is the [engine.Environment] of a script's room. It keeps all instances in one runtime, so that they can call each other.
+// It takes that runtime at its first call, and never changes it: the engine replaces the whole value instead.
 type room struct {
 	program *program
-	// isStatic marks the room of one call of a static function, which has no instances.
-	isStatic bool
-	// depth counts the running calls. They nest when a call such as Delete runs other handlers.
-	depth  int
-	timers timerSet
-	// memorySize sums the heap's growth in the room's turns. A collection of cycles counts for the room whose turn it interrupts.
-	memorySize, reportedMemorySize int
-
-	// mutex guards lease against OnDiscard, which has a goroutine of its own.
-	mutex sync.Mutex
+	roomID  protocol.RoomID
+	// lease is nil before the first call.
 	lease *pool.Lease[*runtime]
+	// id names the room in its runtime, like the ID of an instance.
+	id      int
+	account heapAccount
+	// privateSize is that of the runtime with only the script, if no other room shares it.
+	privateSize int
+	// handlers has those whose instance the runtime has, by ID. Only the runtime's holder uses it.
+	handlers map[int]*handler
+
+	// startHeapSize is from the start of the transaction.
+	startHeapSize int
+	// abortError is what the engine has panicked with in order to end the transaction, or nil.
+	abortError error
 }
 
-// runTurn calls work with the room's runtime. object is any object of the turn, or nil.
-func (m *room) runTurn(object *roomd.Object, work func(*runtime) error) (err error) {
-	if m.depth > 0 {
-		return work(m.lease.GetRuntime())
-	}
-	var root roomd.Object
-	if !m.isStatic {
-		if root, err = findRoot(*object); err != nil { // work may delete object.
+func (p *program) newRoom(roomID protocol.RoomID) engine.Environment {
+	return &room{program: p, roomID: roomID}
+}
+
+func getRoom(object roomd.Object) *room { return engine.Object(object).GetEnvironment().(*room) }
+
+// callScope describes a call from Go. Those nest when a method such as Delete runs other handlers.
+type callScope struct {
+	// object is nil in a static function without one.
+	object *roomd.Object
+	// handler is nil in any static function.
+	handler *handler
+}
+
+// runCall calls work with the room's runtime.
+func (m *room) runCall(scope callScope, work func(*runtime) error) error {
+	if m.lease == nil {
+		if err := m.joinRuntime(); err != nil {
 			return err
 		}
 	}
-	lease, err := m.program.rooms.Acquire(m.lease)
-	if err != nil {
-		return err
+	r := m.lease.GetRuntime()
+	outerScope, isOutermost := r.scope, r.room == nil
+	r.room, r.scope = m, scope
+	err := work(r)
+	if r.scope = outerScope; isOutermost {
+		r.room = nil
+		r.invalidateHandles()
 	}
-	if lease != m.lease {
-		m.mutex.Lock()
-		m.discardTimers()
-		m.lease, m.memorySize, m.timers = lease, 0, timerSet{alarmTime: m.timers.alarmTime}
-		m.mutex.Unlock()
-	}
-	r := lease.GetRuntime()
-	heapSize := r.vm.GetHeapSize()
-	m.depth++
-	r.beginTurn(m, object)
-	err = work(r)
-	r.endTurn()
-	m.depth--
-	m.memorySize = min(max(m.memorySize+r.vm.GetHeapSize()-heapSize, 0), r.vm.GetHeapSize())
-	lease.Release()
-	if err != nil || m.isStatic {
-		return m.program.convertError(err)
-	}
-	return m.finishTurn(root)
+	return cmp.Or(m.abortError, m.program.convertError(err))
 }
 
-// finishTurn has nothing to do if the turn has deleted or aborted root.
-func (m *room) finishTurn(root roomd.Object) (err error) {
-	hasGrown := max(m.memorySize-m.reportedMemorySize, m.reportedMemorySize-m.memorySize) >= memoryReportStep
-	if !hasGrown && !m.timers.needsUpdate {
+func (m *room) joinRuntime() (err error) {
+	acquire, isPrivate := m.program.rooms.Acquire, m.program.quarantine.hasRoom(m.roomID)
+	if isPrivate {
+		acquire = m.program.rooms.AcquirePrivate
+	}
+	if m.lease, err = acquire(); err != nil {
+		return err
+	}
+	r := m.lease.GetRuntime()
+	if isPrivate {
+		m.privateSize = r.ledger.baseSize
+	}
+	m.id, m.handlers = r.addMember(m), map[int]*handler{}
+	r.ledger.openAccount(&m.account)
+	m.renewLimits()
+	return nil
+}
+
+func (m *room) renewLimits() {
+	vm := m.lease.GetRuntime().vm
+	vm.RenewLimits()
+	m.startHeapSize, m.abortError = vm.GetHeapSize(), nil
+}
+
+// BeginTransaction implements [engine.Environment]. Timers are worth waiting for another room's longest turn, and its loads.
+func (m *room) BeginTransaction(hasTimers bool, suspend func(work func())) error {
+	if m.lease == nil {
 		return nil
 	}
-	if hasGrown {
-		m.reportedMemorySize = m.memorySize
-		err = root.SetMemorySize(m.memorySize)
+	var timeout time.Duration
+	if hasTimers {
+		timeout = max(2*m.program.limits.Timeout, 2*DefaultTurnTimeout)
 	}
+	err := m.lease.Reacquire(timeout, suspend)
 	if err == nil {
-		err = m.timers.updateAlarm(root)
-	}
-	if errors.Is(err, roomd.ErrStaleHandle) {
-		return nil
+		m.renewLimits()
 	}
 	return err
 }
 
-func (m *room) close() {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.discardTimers(); m.lease != nil {
+// EndTransaction implements [engine.Environment].
+func (m *room) EndTransaction(endedTimerIDs []int) {
+	if m.lease == nil {
+		return
+	}
+	r := m.lease.GetRuntime()
+	if len(endedTimerIDs) > 0 {
+		r.callCleanup("freeTimers", endedTimerIDs)
+	}
+	if r.HasFailed() && m.roomID != "" {
+		m.program.quarantine.addRoom(m.roomID)
+	}
+	r.ledger.recordGrowth(&m.account, m.startHeapSize)
+	m.lease.Release()
+}
+
+// SetLoading implements [engine.Environment].
+func (m *room) SetLoading(isLoading bool) {
+	if m.lease == nil {
+		return
+	}
+	r := m.lease.GetRuntime()
+	if r.vm.SetSuspended(isLoading); isLoading {
+		r.loadStartTime.Store(int64(quickjs.ReadClock()))
+	} else {
+		r.loadStartTime.Store(0)
+	}
+}
+
+// RunTimer implements [engine.Environment].
+func (m *room) RunTimer(owner, root engine.Object, id int) error {
+	h, err := findHandler(roomd.Object(owner))
+	if err != nil {
+		return err
+	}
+	return m.runCall(callScope{new(roomd.Object(owner)), h}, func(r *runtime) error {
+		return r.call(nil, "runTimer", id, r.addHandle(roomd.Object(root)))
+	})
+}
+
+// GetMemorySize implements [engine.Environment].
+func (m *room) GetMemorySize() int { return m.privateSize + int(m.account.size.Load()) }
+
+// OnDiscard implements [engine.Environment].
+func (m *room) OnDiscard() {
+	if m.lease != nil {
+		m.lease.DiscardInstance(m.id)
 		m.lease.End()
 	}
-}
-
-func (m *room) discardTimers() {
-	if m.timers.ownerID != 0 {
-		m.lease.DiscardInstance(m.timers.ownerID)
-	}
-}
-
-func findRoot(object roomd.Object) (_ roomd.Object, err error) {
-	for err == nil && object.Path() != "" {
-		object, err = object.GetParent()
-	}
-	return object, err
 }

@@ -3,6 +3,7 @@ package script
 import (
 	"errors"
 	"iter"
+	goruntime "runtime"
 	"time"
 
 	"github.com/mabrook-studio/roomd"
@@ -19,15 +20,30 @@ func bindHandle[T any](r *runtime, run func(T, args) (any, error)) quickjs.Funct
 	return func(a args) (result any, err error) {
 		target, err := resolveHandle[T](r, a.GetInt(0))
 		if err == nil {
-			r.vm.Wait(func() { result, err = run(target, a[1:]) })
+			defer r.room.recoverAbort(&err)
+			result, err = run(target, a[1:])
 		}
 		return result, addErrorCode(err)
 	}
 }
 
+// recoverAbort turns the panic with which the engine ends a turn, as when the room moves during a load, into an exception.
+// The script's finally blocks then run, so the runtime stays usable for its other rooms. The turn fails even if the script catches it.
+func (m *room) recoverAbort(err *error) {
+	cause := recover()
+	if cause == nil {
+		return
+	}
+	abortError, isError := cause.(error)
+	if _, isBug := cause.(goruntime.Error); isBug || !isError || quickjs.IsArgumentError(abortError) {
+		panic(cause)
+	}
+	*err, m.abortError = abortError, abortError
+}
+
 // listRoomFunctions returns the methods of the API, as prelude/native.ts declares them.
 func (r *runtime) listRoomFunctions() map[string]quickjs.Function {
-	functions := map[string]quickjs.Function{"getInstance": r.getInstance}
+	functions := map[string]quickjs.Function{}
 	for _, group := range []map[string]func(roomd.Object, args) (any, error){r.listObjectMethods(), storageMethods} {
 		for name, method := range group {
 			functions[name] = bindHandle(r, method)
@@ -60,6 +76,9 @@ func (r *runtime) listObjectMethods() map[string]func(roomd.Object, args) (any, 
 		},
 		"checkRoomSpace": func(o roomd.Object, a args) (any, error) { return nil, o.CheckRoomSpace(a.GetInt(0), a.GetNumber(1)) },
 		"getChild": func(o roomd.Object, a args) (any, error) {
+			if isLegacyTimerChild(o, a.GetString(0)) {
+				return nil, nil //nolint:nilnil // nil is undefined.
+			}
 			child, err := o.GetChild(a.GetString(0))
 			return addResult(r, child, err)
 		},
@@ -67,13 +86,14 @@ func (r *runtime) listObjectMethods() map[string]func(roomd.Object, args) (any, 
 			child, err := o.EnsureChild(a.GetString(0), a.GetString(1))
 			return r.addHandle(child), err
 		},
+		"getInstance": r.getInstance,
 		"getParent": func(o roomd.Object, _ args) (any, error) {
 			parent, err := o.GetParent()
 			return addResult(r, parent, err)
 		},
 		"listChildren": func(o roomd.Object, a args) (any, error) {
 			return collectBatch(o.ListChildren(readRange(a)), a.GetInt(4), func(name string) ([]any, int) {
-				if name == timerChildName {
+				if isLegacyTimerChild(o, name) {
 					return nil, 0
 				}
 				return []any{name}, len(name)
@@ -130,22 +150,16 @@ func (r *runtime) addSockets(sockets iter.Seq2[roomd.Socket, error]) (any, error
 	return handles, nil
 }
 
-// getInstance returns the ID of an object's instance. The time of its constructor counts.
-func (r *runtime) getInstance(a args) (any, error) {
-	object, err := resolveHandle[roomd.Object](r, a.GetInt(0))
-	if err != nil {
-		return nil, addErrorCode(err)
-	}
-	if r.room.isStatic {
+// getInstance returns the ID of an object's instance.
+func (r *runtime) getInstance(object roomd.Object, _ args) (any, error) {
+	if r.scope.handler == nil {
 		return nil, errors.New("a migration cannot use instances")
 	}
-	var instance scriptHandler
-	if r.vm.Wait(func() { instance, err = roomd.GetInstance[scriptHandler](object) }); err != nil {
-		return nil, addErrorCode(err)
+	h, err := findHandler(object)
+	if err != nil {
+		return nil, err
 	}
-	h := instance.getHandler()
-	err = h.ensureInstance(r, object)
-	return h.instanceID, err
+	return h.instanceID, nil
 }
 
 // readRange omits the limit, which bounds a batch.

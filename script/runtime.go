@@ -4,6 +4,8 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/mabrook-studio/roomd"
@@ -12,13 +14,18 @@ import (
 
 // runtime is a VM that has run the script's top level. It serves one turn or one task at a time.
 type runtime struct {
-	vm             *quickjs.VM
-	sources        sourceMapper
-	lastInstanceID int
+	vm      *quickjs.VM
+	sources sourceMapper
+	ledger  *heapLedger
+	// members has the room of each ID of an instance or a room.
+	members      map[int]*room
+	lastMemberID int
+	// loadStartTime is zero unless the holder waits for a page.
+	loadStartTime atomic.Int64
 
-	// room is nil outside a turn, and object also in a turn without one.
-	room   *room
-	object *roomd.Object
+	// room is nil outside a room's call.
+	room  *room
+	scope callScope
 	// handles has the objects and sockets that the turn has given to JavaScript, which knows each by firstHandle plus its index.
 	// No number is used again, so a handle that a script has kept cannot reach a later turn or another room.
 	handles     []any
@@ -29,27 +36,33 @@ type runtime struct {
 }
 
 func (p *program) newRuntime() (*runtime, error) {
-	r := &runtime{sources: p.sources}
+	r := &runtime{sources: p.sources, members: map[int]*room{}}
 	functions := r.listGlobalFunctions()
 	for _, group := range []map[string]quickjs.Function{r.listRoomFunctions(), r.listTimerFunctions(), r.listTaskFunctions()} {
 		maps.Copy(functions, group)
 	}
 	r.vm = quickjs.New(&p.limits, functions)
 	for _, bytecode := range p.bytecodes {
+		r.vm.RenewLimits()
 		if err := r.vm.Run(bytecode); err != nil {
 			r.Close()
 			return nil, p.convertError(err)
 		}
 	}
+	r.ledger = newHeapLedger(r.vm)
 	return r, nil
 }
 
-func (r *runtime) beginTurn(m *room, object *roomd.Object) { r.room, r.object = m, object }
+func (r *runtime) addMember(m *room) (id int) {
+	r.lastMemberID++
+	r.members[r.lastMemberID] = m
+	return r.lastMemberID
+}
 
-func (r *runtime) endTurn() {
+func (r *runtime) invalidateHandles() {
 	r.firstHandle += len(r.handles)
 	clear(r.handles)
-	r.room, r.object, r.handles = nil, nil, r.handles[:0]
+	r.handles = r.handles[:0]
 }
 
 func (r *runtime) addHandle(target any) int {
@@ -82,8 +95,8 @@ func (r *runtime) call(readResult func(quickjs.Args), name string, args ...any) 
 
 func (r *runtime) getLogger() *slog.Logger {
 	switch {
-	case r.object != nil:
-		return r.object.Logger()
+	case r.scope.object != nil:
+		return r.scope.object.Logger()
 	case r.task != nil:
 		return r.task.Logger
 	default:
@@ -93,7 +106,7 @@ func (r *runtime) getLogger() *slog.Logger {
 
 // GetWaitDuration implements [pool.Runtime].
 func (r *runtime) GetWaitDuration() time.Duration {
-	if startTime := r.vm.GetWaitStartTime(); startTime != 0 {
+	if startTime := time.Duration(r.loadStartTime.Load()); startTime != 0 {
 		return quickjs.ReadClock() - startTime
 	}
 	return 0
@@ -102,11 +115,33 @@ func (r *runtime) GetWaitDuration() time.Duration {
 // HasFailed implements [pool.Runtime].
 func (r *runtime) HasFailed() bool { return r.vm.HasFailed() }
 
-// FreeInstances implements [pool.Runtime].
+// FreeInstances implements [pool.Runtime]. The ID of a room frees all of its instances and timers.
 func (r *runtime) FreeInstances(ids []int) {
 	for _, id := range ids {
-		_, _ = r.vm.Call("freeInstance", id) // It can only exceed a limit, which HasFailed reports.
+		m := r.members[id]
+		if m == nil {
+			continue // Its room was freed first.
+		}
+		freedIDs := []int{id}
+		if id == m.id {
+			freedIDs = slices.AppendSeq(freedIDs, maps.Keys(m.handlers))
+		}
+		for _, freedID := range freedIDs {
+			delete(r.members, freedID)
+			delete(m.handlers, freedID)
+		}
+		startSize := r.vm.GetHeapSize()
+		r.callCleanup("freeInstances", freedIDs)
+		if r.ledger.recordGrowth(&m.account, startSize); id == m.id {
+			r.ledger.closeAccount(&m.account)
+		}
 	}
+}
+
+// callCleanup calls a function of the prelude that frees what ids name. It can only exceed a limit, which HasFailed reports.
+func (r *runtime) callCleanup(name string, ids []int) {
+	r.vm.RenewLimits()
+	_, _ = r.vm.Call(name, ids)
 }
 
 // Close implements [pool.Runtime].

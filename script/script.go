@@ -1,6 +1,6 @@
 // Package script runs rooms that are written in TypeScript or JavaScript, on an embedded engine.
 //
-// It adapts a script's classes to [roomd.Handler] through the public API, so turns, storage and every
+// It adapts a script's classes to [roomd.Handler], so turns, storage and every
 // guarantee are those of a Go room. The binary roomd uses it for --script. A Go application can add a script's types to its own:
 //
 //	code, err := script.Bundle("rooms.ts")
@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	goruntime "runtime"
 	"time"
 
 	"github.com/mabrook-studio/roomd"
@@ -29,7 +30,7 @@ const (
 
 // Options limit a script. A turn that exceeds a limit fails, and its runtime is replaced.
 type Options struct {
-	// TurnTimeout bounds the JavaScript of one turn. Keep it below the host's --turn-timeout, which isolates the room.
+	// TurnTimeout bounds the CPU time of one turn's JavaScript. Keep it below the host's --turn-timeout, which isolates the room.
 	TurnTimeout time.Duration
 	// MaxTurnMemory is how many bytes one turn, or one whole task, may add to its runtime's heap.
 	MaxTurnMemory int
@@ -37,10 +38,13 @@ type Options struct {
 
 // program is a compiled script, with the runtimes that run it.
 type program struct {
-	limits    quickjs.Limits
-	bytecodes [][]byte
-	sources   sourceMapper
-	rooms     *pool.Pool[*runtime]
+	limits     quickjs.Limits
+	bytecodes  [][]byte
+	sources    sourceMapper
+	rooms      *pool.Pool[*runtime]
+	quarantine quarantine
+	// taskSemaphore has an element for each task that is in a long computation. More than one per core would only delay turns.
+	taskSemaphore chan struct{}
 	// idleTaskRuntimes keeps runtimes whose tasks have finished.
 	idleTaskRuntimes chan *runtime
 }
@@ -60,6 +64,7 @@ func compileProgram(code string, options Options) (*program, error) {
 			Timeout: cmp.Or(options.TurnTimeout, DefaultTurnTimeout), MaxGrowth: cmp.Or(options.MaxTurnMemory, DefaultMaxTurnMemory),
 		},
 		idleTaskRuntimes: make(chan *runtime, maxIdleTaskRuntimes),
+		taskSemaphore:    make(chan struct{}, goruntime.GOMAXPROCS(0)),
 	}
 	p.rooms = pool.New(p.newRuntime)
 	prelude, err := bundlePrelude()
@@ -123,7 +128,7 @@ func (p *program) buildTypes() (roots []*roomd.Type, err error) {
 			continue
 		}
 		roots = append(roots, types[index])
-		types[index].ChildTypes = []*roomd.Type{timerType}
+		types[index].ChildTypes = []*roomd.Type{legacyTimerType}
 		for _, childIndex := range description.ChildIndexes {
 			types[index].ChildTypes = append(types[index].ChildTypes, types[childIndex])
 		}

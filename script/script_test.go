@@ -299,19 +299,6 @@ func TestTimersRunAsTurns(t *testing.T) {
 	requireValues(t, client, `room.measureRoomSize()`, emptySize)
 }
 
-func TestTimerOutlastsTheChildThatSetIt(t *testing.T) {
-	for _, method := range []string{"delete", "abort"} {
-		room := roomtest.New(t, loadClass(t, evaluator+`
-			static childTypes = { note: class {
-				onAlarm(note) { setTimeout((root) => root.broadcast("fired"), 10); note.`+method+`(); }
-			} };`))
-		client := room.Connect()
-		requireValues(t, client, `room.ensureChild("note", "a").setAlarm(room.now + 1)`, `undefined`)
-		room.AdvanceClock(time.Second)
-		require.Equal(t, []string{"fired"}, client.ReceiveText(), method)
-	}
-}
-
 func TestMigrationAndRevert(t *testing.T) {
 	previous := loadClass(t, evaluator)
 	room := roomtest.New(t, previous)

@@ -24,7 +24,7 @@ var errNotInTask = errors.New("only a task can do this; handlers are synchronous
 type taskRun struct {
 	roomd.Task
 	ctx    context.Context
-	timers timerSet
+	timers taskTimers
 	// operationCount is the number of completions that JavaScript awaits.
 	operationCount int
 	// operationSize sums the data that those operations hold outside the heap. None starts while it exceeds maxOperationSize.
@@ -57,9 +57,11 @@ func (c *class) runTask(ctx context.Context, name string, task roomd.Task) (outp
 	operationContext, cancel := context.WithCancel(ctx)
 	r.task = &taskRun{
 		Task: task, ctx: operationContext, completions: make(chan completion),
-		responses: map[int]*responseBody{}, maxOperationSize: c.limits.MaxGrowth,
+		timers: taskTimers{}, responses: map[int]*responseBody{}, maxOperationSize: c.limits.MaxGrowth,
 	}
-	r.vm.ShareHeapLimit(func() { err = r.task.runLoop(r, c.index, name) })
+	r.vm.SetSemaphore(c.taskSemaphore)
+	r.vm.RenewLimits()
+	err = r.task.runLoop(r, c.index, name)
 	output, r.task = r.task.output, nil
 	cancel()
 	c.releaseTaskRuntime(r, stopInterrupt())
@@ -67,7 +69,7 @@ func (c *class) runTask(ctx context.Context, name string, task roomd.Task) (outp
 }
 
 func (p *program) releaseTaskRuntime(r *runtime, isReusable bool) {
-	if r.FreeInstances([]int{taskOwnerID}); isReusable && !r.HasFailed() {
+	if r.callCleanup("freeInstances", []int{taskOwnerID}); isReusable && !r.HasFailed() {
 		select {
 		case p.idleTaskRuntimes <- r:
 			return
@@ -80,9 +82,10 @@ func (p *program) releaseTaskRuntime(r *runtime, isReusable bool) {
 func (t *taskRun) runLoop(r *runtime, classIndex int, name string) error {
 	_, err := r.vm.Call("runTask", classIndex, name, int(t.ID), t.RoomType, t.RoomID, int(t.Epoch), t.Input)
 	for err == nil && !t.isFinished {
-		if t.operationCount == 0 && len(t.timers.dueTimes) == 0 {
+		if t.operationCount == 0 && len(t.timers) == 0 {
 			return errors.New("the task awaits a promise that nothing can settle")
 		}
+		r.vm.RenewTimeLimit()
 		select {
 		case <-t.ctx.Done():
 			return t.ctx.Err()
@@ -90,9 +93,10 @@ func (t *taskRun) runLoop(r *runtime, classIndex int, name string) error {
 			t.operationCount--
 			t.operationSize -= c.size
 			_, err = r.vm.Call("settleOperation", c.id, c.result, describeError(c.err))
-		case <-time.After(time.Until(t.timers.findNextTime(time.Now()))):
+		case <-t.timers.awaitNext():
 			for _, id := range t.timers.listDueTimers(time.Now()) {
 				if err == nil && !t.isFinished && t.timers.clearTimer(id) {
+					r.vm.RenewTimeLimit()
 					_, err = r.vm.Call("runTimer", id)
 				}
 			}

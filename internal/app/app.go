@@ -47,9 +47,20 @@ type RoomConfig struct {
 	ReadClock func() env.Instant
 	// OnConstruction, unless it is nil, is called by a turn before and after the outermost call of a type's New function.
 	OnConstruction func(isRunning bool)
+	// Suspend, unless it is nil, calls blocking work for a turn, which meanwhile holds no worker and cannot time out.
+	Suspend func(work func())
 	// StartGoroutine, unless it is nil, replaces the go statement for application code that is neither a turn nor a task.
 	StartGoroutine func(work func())
 	Logger         *slog.Logger
+}
+
+// SuspendDuring calls work, which may block, through Suspend if that is set.
+func (c *RoomConfig) SuspendDuring(work func()) {
+	if c.Suspend == nil {
+		work()
+	} else {
+		c.Suspend(work)
+	}
 }
 
 // RunInBackground calls work on a new goroutine.
@@ -76,7 +87,7 @@ type Room interface {
 	// has used since the previous call.
 	EvictIdle()
 	// Close frees what garbage collection cannot. It does not block, and may overlap a
-	// turn, which may then return any error.
+	// turn, which may then return any error. A later turn fails, and runs no application code.
 	Close()
 
 	// ExportCache returns a snapshot of the cache for a warm handoff, in constant
@@ -130,6 +141,8 @@ const (
 	// EventRevert converts all objects to Schema, and runs no handler. Unless its last turn has a Failure,
 	// a build with that schema can then run the room. No other event may run between its turns.
 	EventRevert
+	// EventTimer runs the earliest timer of an instance that is due at Instant, if any, or constructs an instance that has lost its timers.
+	EventTimer
 )
 
 // IsFromTask reports whether k is one of the kinds that a [TaskRun] produces.
@@ -178,6 +191,8 @@ type Event struct {
 	AcceptsMigrations bool
 	// IsAboutToMove says that the room will probably change hosts once no task runs. The turn may leave new tasks to the next owner.
 	IsAboutToMove bool
+	// HadTimers says that the last [TimerState] of the room, possibly of an earlier owner or [Room], was pending.
+	HadTimers bool
 	// CanReplay says that the host has the frames after the [protocol.Request.Cursor] of an open.
 	CanReplay bool
 	// MeasuresWait asks for [Effects.WaitShare].
@@ -220,6 +235,8 @@ type Effects struct {
 	// Every EventAlarm turn sets it.
 	AlarmTime    int64
 	AlarmChanged bool
+	// Timers is the state after the last turn.
+	Timers TimerState
 	// ReplayNeed is the last that a turn has stated.
 	ReplayNeed ReplayNeed
 	// Repeat says that the last event needs another turn.
@@ -236,6 +253,13 @@ type Effects struct {
 	WaitShare float64
 	// IsWaitSampled says that WaitShare is from current samples. Otherwise that is zero.
 	IsWaitSampled bool
+}
+
+// TimerState tells the host when a room needs an [EventTimer]. The timers of instances are not stored.
+type TimerState struct {
+	// IsKnown is false if no turn has reported the state, which is then unchanged.
+	IsKnown, IsPending bool
+	DueTime            env.Instant
 }
 
 // ReplayNeed tells the host for which sockets it must keep the room's recent output.

@@ -145,6 +145,7 @@ func (o *objectState) callStepFunc(run StepFunc, step Step) (nextCursor string, 
 	// The New function of any object may have read this one's partly converted storage.
 	for _, object := range r.turn.migrationInstances[earlierInstanceCount:] {
 		object.handler = nil
+		object.clearInstanceTimers()
 		r.discards.discardInstance(object)
 	}
 	r.turn.migrationInstances = r.turn.migrationInstances[:earlierInstanceCount]

@@ -13,7 +13,7 @@ type discardTracker struct {
 	room *room // of which it reads only config
 
 	mutex              sync.Mutex
-	live               map[*objectState]Discarder
+	live               map[*objectState]Discarder // the key nil has the room's Environment
 	discarded          []Discarder
 	isInTurn, isClosed bool
 }
@@ -36,9 +36,15 @@ func (t *discardTracker) discardInstance(object *objectState) {
 	})
 }
 
-func (t *discardTracker) discardAll()             { t.applyChange(t.markAllDiscarded) }
-func (t *discardTracker) setInTurn(isInTurn bool) { t.applyChange(func() { t.isInTurn = isInTurn }) }
-func (t *discardTracker) close()                  { t.applyChange(func() { t.isClosed = true }) }
+// beginTurn reports false after close, which has discarded the instances. A batch that was queued before can still start.
+func (t *discardTracker) beginTurn() (mayRun bool) {
+	t.applyChange(func() { t.isInTurn, mayRun = !t.isClosed, !t.isClosed })
+	return mayRun
+}
+
+func (t *discardTracker) discardAll() { t.applyChange(t.markAllDiscarded) }
+func (t *discardTracker) endTurn()    { t.applyChange(func() { t.isInTurn = false }) }
+func (t *discardTracker) close()      { t.applyChange(func() { t.isClosed = true }) }
 
 func (t *discardTracker) markAllDiscarded() {
 	for _, instance := range t.live {

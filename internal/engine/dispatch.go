@@ -13,9 +13,24 @@ var handlerFailedStatus = CloseStatus{Code: CloseHandlerFailed, Reason: "handler
 
 var unreadableRoomStatus = CloseStatus{Code: CloseTryAgainLater, Reason: "unreadable room: the host cannot decode its stored state"}
 
+var errClosed = errors.New("roomd: the host has closed the room")
+
 func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
-	r.discards.setInTurn(true)
-	defer r.discards.setInTurn(false)
+	if !r.discards.beginTurn() {
+		return errClosed
+	}
+	defer r.discards.endTurn()
+	r.restarts.inheritTimers(event)
+	restartedPrefix, isRestart := r.restarts.findDuePrefix(event)
+	err := r.runEvent(event, effects)
+	if isRestart && !effects.Repeat {
+		r.restarts.removePrefix(restartedPrefix) // If its constructor has failed, the next event that needs it tries again.
+	}
+	effects.Timers = r.describeTimers()
+	return err
+}
+
+func (r *room) runEvent(event *app.Event, effects *app.Effects) error {
 	if event.Kind == app.EventConstructSpeculatively {
 		if event.Failure == nil {
 			r.constructSpeculatively(event)
@@ -116,6 +131,8 @@ func (r *room) dispatchEvent(event *app.Event) error {
 	switch {
 	case event.Kind == app.EventAlarm:
 		return r.callAndTrackMissingType(r.runDueTimer)
+	case event.Kind == app.EventTimer:
+		return r.runInstanceTimer(event)
 	case event.Kind == app.EventConstruct:
 		return r.constructInstance(event.Object)
 	case event.Kind == app.EventDeparture:
@@ -196,7 +213,7 @@ func (r *room) consumeEvent(event *app.Event, cause error) {
 	switch {
 	case event.Kind == app.EventAlarm:
 		r.consumeDueTimer(event, cause)
-	case event.Kind == app.EventConstruct, event.Kind == app.EventTaskOutput:
+	case event.Kind == app.EventConstruct, event.Kind == app.EventTaskOutput, event.Kind == app.EventTimer:
 	case event.Kind == app.EventMessage:
 		r.consumeMessageEvent(event, cause)
 	case event.Kind == app.EventDeparture:

@@ -22,6 +22,8 @@ type objectState struct {
 	handler        Handler
 	instanceSize   int
 	isConstructing bool
+	// timerCount counts the instance's pending timers.
+	timerCount int
 	// failedTask is the result that OnTaskResult is handling, if it has an error and its task has not been started again.
 	failedTask *TaskResult
 	// isUsed says that a turn obtained a handle since the last eviction.
@@ -204,6 +206,7 @@ func (o *objectState) unloadSubtree() {
 		child.unloadSubtree()
 	}
 	o.isUnloaded = true
+	o.clearInstanceTimers()
 	o.room.discards.discardInstance(o)
 	o.room.instanceSize -= o.instanceSize
 	delete(o.room.objects, o.prefix)
@@ -212,10 +215,10 @@ func (o *objectState) unloadSubtree() {
 	}
 }
 
-// evictIdleChildren unloads the descendants whose whole subtree is unused.
+// evictIdleChildren unloads the descendants whose whole subtree is unused and has no timer.
 func (o *objectState) evictIdleChildren() {
 	for _, child := range o.children {
-		if child.evictIdleChildren(); !child.isUsed && len(child.children) == 0 {
+		if child.evictIdleChildren(); !child.isUsed && child.timerCount == 0 && len(child.children) == 0 {
 			child.unloadSubtree()
 			o.room.cache.Evict(child.prefix, getPrefixEnd(child.prefix))
 		}

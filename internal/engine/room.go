@@ -46,6 +46,7 @@ type room struct {
 	restartCost time.Duration
 	meter       storageMeter
 	discards    discardTracker
+	restarts    restartQueue
 	// clientRecordMissCount counts the cache misses of readClientRecord, up to prefetchMissCount.
 	clientRecordMissCount uint8
 
@@ -58,6 +59,9 @@ type decodedState struct {
 	record   roomRecord
 	objects  map[string]*objectState // by prefix; includes the ancestors of each element
 	sockets  map[socketAddress]*socketState
+	// environment is nil until an instance needs one.
+	environment Environment
+	timers      timerQueue
 	// instanceSize is the sum of the sizes given to [Object.SetMemorySize].
 	instanceSize int
 	// taskOwners is nil, or has every stored task and possibly some that have finished since.
@@ -85,6 +89,10 @@ func newRoom(definition *rootType, config app.RoomConfig) *room {
 func (r *room) loadPage(keyRange protocol.KeyRange) (page protocol.Page) {
 	if r.turn.isSpeculative {
 		panic(r.failTurn(errNotOwner))
+	}
+	if r.environment != nil && r.activeTurn.Load() != 0 {
+		r.environment.SetLoading(true)
+		defer r.environment.SetLoading(false)
 	}
 	if r.loadError == nil {
 		page, r.loadError = r.config.Load(keyRange)
@@ -124,12 +132,19 @@ func (r *room) allocateID() uint64 {
 }
 
 func (r *room) MemorySize() int {
-	return roomOverhead + r.cache.Size() + len(r.objects)*objectOverhead + len(r.sockets)*socketOverhead + r.instanceSize
+	size := roomOverhead + r.cache.Size() + len(r.objects)*objectOverhead + len(r.sockets)*socketOverhead + r.instanceSize
+	if r.environment != nil {
+		size += r.environment.GetMemorySize() + r.timers.countTimers()*instanceTimerOverhead
+	}
+	return size
 }
 
 func (r *room) newLogger() *slog.Logger { return r.config.Logger.With("room", r.config.ID) }
 
 func (r *room) discardDecodedState() {
+	for _, timer := range r.timers.byID {
+		r.restarts.addPrefix(timer.owner.prefix)
+	}
 	r.decodedState = decodedState{}
 	r.discards.discardAll()
 }

@@ -83,6 +83,8 @@ type turn struct {
 	// hasSuspendedSocket and changesReplayNeed are set in suspension.go.
 	hasSuspendedSocket, changesReplayNeed bool
 
+	// timerChanges has those of the instances' timers. The next two fields concern the stored timers.
+	timerChanges  []timerChange
 	timersChanged bool
 	nextTimerTime int64
 	// failure fails the turn even if the handler ignores it.
@@ -137,6 +139,7 @@ func (t *turn) emitOutput(output protocol.Output) {
 // runTransaction runs body atomically: it either appends all effects, or returns an
 // error and leaves the stored state unchanged.
 func (r *room) runTransaction(event *app.Event, effects *app.Effects, body func() error) error {
+	r.enterEnvironment()
 	r.turn.turnStamp = turnStamp{number: r.turn.number + 1, unixNano: event.Time.UnixNano()}
 	r.turn.event = event
 	if r.isTurnTimed(event) {
@@ -168,6 +171,7 @@ func (r *room) runTransaction(event *app.Event, effects *app.Effects, body func(
 	}
 	if err == nil {
 		r.commitTurn(event, effects)
+		r.leaveEnvironment()
 	} else {
 		r.rollbackTurn(err)
 	}
@@ -227,16 +231,31 @@ func replaceFaultyError(err error) (result error) {
 func (r *room) rollbackTurn(cause error) {
 	r.cache.Rollback()
 	r.rollbackMeter()
-	if findBlockedError(cause) != nil && r.turn.areInstancesUnchanged() {
-		r.restoreRuntimeState() // The migration of one object thus costs the others no construction.
-		return
-	}
-	_, isRefusal := errors.AsType[refusalError](cause)
-	if !isRefusal || r.turn.failure != nil || r.turn.size > r.turn.senderEffectSize {
+	// The migration of one object costs the others no construction.
+	isUnchanged := findBlockedError(cause) != nil && r.turn.areInstancesUnchanged()
+	keepsInstances := isUnchanged || r.turn.isCleanRefusal(cause)
+	r.timers.undoChanges(r.turn.timerChanges, keepsInstances)
+	r.leaveEnvironment()
+	switch {
+	case isUnchanged:
+		r.restoreRuntimeState()
+	case !keepsInstances:
+		if count := r.timers.countTimers(); count > 0 && r.loadError == nil && !r.turn.isSpeculative {
+			r.newLogger().Warn("a failed turn has ended the room's timers; constructing their instances again", "timer_count", count)
+		}
+		if r.turn.event.Kind == app.EventTimer {
+			r.restarts.dueTime = r.turn.instant.Add(timerRestartDelay)
+		}
 		r.discardDecodedState()
-	} else if r.turn.sender != nil {
+	case r.turn.sender != nil:
 		delete(r.sockets, r.turn.sender.address)
 	}
+}
+
+// isCleanRefusal reports whether cause refuses the sender, and the turn has had no effect on which an instance can depend.
+func (t *turn) isCleanRefusal(cause error) bool {
+	_, isRefusal := errors.AsType[refusalError](cause)
+	return isRefusal && t.failure == nil && t.size <= t.senderEffectSize && t.event.Kind != app.EventTimer
 }
 
 // areInstancesUnchanged reports whether every loaded object and its instance still match the state before the turn.

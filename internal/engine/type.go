@@ -3,6 +3,8 @@ package engine
 import (
 	"io/fs"
 	"time"
+
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 // Type is the counterpart of roomd.Type, which documents it.
@@ -57,4 +59,6 @@ type TypeOptions struct {
 	NeedsDeletionRecords bool
 	// SpeaksHocuspocus lets gateways refresh the tokens of Hocuspocus providers, and divide a connection among documents. It needs OnToken.
 	SpeaksHocuspocus bool
+	// NewEnvironment is set for a root type whose instances, and those of its children, call [Object.GetEnvironment].
+	NewEnvironment func(protocol.RoomID) Environment
 }

@@ -84,6 +84,7 @@ type activity struct {
 	reversion    *reversion
 	replyWait    replyWait
 	lockstep     lockstepDetector
+	timers       timerSchedule
 	// interruptedMigrations outlives instance.
 	interruptedMigrations app.InterruptedMigrations
 
@@ -136,6 +137,7 @@ func (r *room) startServing(header *protocol.RoomHeader, segments []protocol.Out
 	}
 	r.restoreSpill()
 	r.scheduleAlarm()
+	r.resumeTimers()
 	if r.endRevokedStreams() || r.hasRemovedGateway() {
 		r.queueMaintenance()
 	}
@@ -223,6 +225,7 @@ func (r *room) discardActivity() {
 	}
 	r.host.mover.reverts.releaseSlot(r)
 	a.replyWait.resetWait()
+	a.timers.stopTimer()
 	a.endConstruction()
 	r.discardInstance()
 	r.activity = nil

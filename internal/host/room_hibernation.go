@@ -22,7 +22,7 @@ func (h *Host) hibernateIdleRooms() {
 		r := h.awakeRooms.Items[index]
 		a := r.activity
 		switch {
-		case now.Sub(a.lastUsed) >= h.config.IdleTimeout && r.isQuiescent():
+		case now.Sub(a.lastUsed) >= h.config.IdleTimeout && r.isQuiescent() && !r.hasTimers():
 			r.enterHibernation()
 		case now.Sub(a.lastEviction) >= h.config.IdleTimeout && a.instance != nil && r.isBetweenBatches():
 			a.lastEviction = now
@@ -41,9 +41,16 @@ func (r *room) isQuiescent() bool {
 	return a == nil || a.queue.Len() == 0 && a.pipeline.GetInFlightCount() == 0 && a.taskCount == 0 && a.pipeline.GetUrgency() != pipeline.Urgent
 }
 
-// enterHibernation frees the activity of a quiescent room. If a commit is needed first, a
+// enterHibernation frees the activity of a quiescent room, unless that has timers. If a commit is needed first, a
 // later check continues.
 func (r *room) enterHibernation() {
+	if r.hasTimers() {
+		return
+	}
+	if r.getHostState().HasTimers {
+		r.storeTimerFlag(false)
+		return
+	}
 	if r.hasUnsubmittedChanges() || r.outbox.GetStaleBytes() > maxStaleOutboxBytes || len(r.streams) == 0 && r.outbox.GetStaleBytes() > 0 {
 		r.requestCommit()
 		return
@@ -63,25 +70,37 @@ func (r *room) enterHibernation() {
 	}
 }
 
+// hasImminentAlarm also counts the timers of instances.
 func (r *room) hasImminentAlarm() bool {
 	delay, hasAlarm := r.getAlarmDelay()
-	return hasAlarm && (delay < minReleaseAlarmDelay || r.hasSuspendedSockets()) // A release would discard the tail.
+	return r.hasTimers() || hasAlarm && (delay < minReleaseAlarmDelay || r.hasSuspendedSockets()) // A release would discard the tail.
 }
 
 // enforceCacheLimit discards the least recently used instances, down to 90% of
-// the limit so that the sort is not repeated on every tick.
+// the limit so that the sort is not repeated on every tick. Rooms with timers come last.
 func (h *Host) enforceCacheLimit() {
 	if h.cacheBytes <= h.config.MaxCacheBytes {
 		return
 	}
 	rooms := h.awakeRooms.CopyItems()
-	slices.SortFunc(rooms, func(a, b *room) int { return cmp.Compare(a.activity.lastUsed, b.activity.lastUsed) })
+	slices.SortFunc(rooms, func(a, b *room) int {
+		switch {
+		case a.hasTimers() == b.hasTimers():
+			return cmp.Compare(a.activity.lastUsed, b.activity.lastUsed)
+		case a.hasTimers():
+			return 1
+		}
+		return -1
+	})
 	for _, r := range rooms {
 		if h.cacheBytes <= h.config.MaxCacheBytes/10*9 {
 			return
 		}
 		if a := r.activity; a.instance != nil && a.taskCount == 0 && r.isBetweenBatches() {
 			h.metrics.cacheEvictions.Inc()
+			if r.hasTimers() {
+				h.logger.Warn("the full cache has ended a room's timers; constructing its root again", "room", r.id)
+			}
 			r.discardInstance()
 		}
 	}

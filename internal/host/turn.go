@@ -39,6 +39,7 @@ func (r *room) discardInstance() {
 	r.releaseLoadBudget()
 	r.finishWake()
 	r.updateCacheBytes()
+	r.restartTimers()
 }
 
 // batchContext holds the fields that all events of a batch share.
@@ -67,7 +68,7 @@ func (c batchContext) completeEvent(event app.Event) app.Event {
 	event.Time, event.Instant, event.IsStorageFull = c.time, a.lastUsed, c.isStorageFull
 	event.AcceptsMigrations = c.acceptsMigrations
 	event.InterruptedMigrations, event.TurnTimeout = a.interruptedMigrations, h.config.TurnTimeout
-	event.Format = h.storedFormat
+	event.Format, event.HadTimers = h.storedFormat, a.timers.isPending
 	event.History, event.IsAboutToMove = c.history, c.isAboutToMove
 	event.CanReplay = c.room.canReplay(event.Input.Request)
 	return event
@@ -121,6 +122,7 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 	r.recordFailures(effects)
 	events := a.queue.GetBatch()[:eventCount]
 	r.chargeTurns(a.executor.GetTurnDurations())
+	r.applyTimerState(effects.Timers, events)
 	if eventCount == 1 && events[0].Kind.IsConstruction() && len(effects.Writes)+len(effects.Outputs) == 0 {
 		a.queue.RemoveEvents(1, h.loop.Now())
 		return

@@ -13,7 +13,7 @@ Each row is one run, with the whole cluster and its clients on 3 cores of a shar
 | The same | 1,200 | 3.8 s | 726 | 141 | 1,375 MiB |
 
 **Cause.** A constructor that waits for a page holds its runtime. Once all are held, every other turn, also that of an awake room, creates a runtime, which loads the whole script.
-With those libraries that takes about 60 ms and 8 MiB. An awake room that leaves its runtime also loses its timers.
+With those libraries that takes about 60 ms and 8 MiB. An awake room that left its runtime also lost its timers; such a room [now waits](../script-timers.md).
 
 **Fix.** None. Constructing new rooms in runtimes that awake rooms do not use would protect those. A cap on the runtimes needs a wait that releases the worker ([why](../typescript-rooms.md#a-turn-that-waits-for-a-page)).
 

@@ -3,7 +3,7 @@
 import "./globals/index.js";
 import * as server from "../server/src/index.js";
 import { console } from "./globals/console.js";
-import { forgetTimers, runTimer } from "./globals/timers.js";
+import { deleteTimer, forgetTimers, runTimer } from "./globals/timers.js";
 import { createError, native, type ErrorFields, type Handle } from "./native.js";
 import { instances, ObjectHandle, SocketHandle } from "./objects.js";
 import { allocateId, forgetOperations, runOperation, settleOperation } from "./operations.js";
@@ -53,11 +53,15 @@ Object.assign(native, {
     instances.set(id, instance);
   },
 
-  freeInstance(id: number) {
-    instances.delete(id);
-    forgetTimers(id);
+  freeInstances(ids: number[]) {
+    for (const id of ids) {
+      instances.delete(id);
+      forgetTimers(id);
+    }
     forgetOperations();
   },
+
+  freeTimers: (ids: number[]) => ids.forEach(deleteTimer),
 
   onOpen: (id: number, object: Handle, socket: Handle, request: RequestFields) =>
     ignoreResult(getHandler(id).onOpen?.(new ObjectHandle(object), new SocketHandle(socket), createRequest(request))),

@@ -58,7 +58,7 @@ interface Native {
     initial: Frame | undefined,
   ): void;
 
-  setTimer(id: number, delay: number): number;
+  setTimer(id: number, delay: number, instanceId?: number): number | undefined;
   clearTimer(id: number): boolean;
   finishTask(output: Data): void;
   emit(operation: number, data: Data): void;

@@ -1,5 +1,6 @@
 import type { Data, Frame, Handler, PresenceRelay, Range, Recipients, RoomObject, Socket } from "../server/src/index.js";
 import { native, type Handle } from "./native.js";
+import { callAsOwner, trackMethods } from "./owner.js";
 import { iterateRange, recordWrite, StorageHandle } from "./storage.js";
 
 /** The instances of all rooms in this runtime, by the IDs that Go gave them. */
@@ -168,9 +169,10 @@ export class ObjectHandle implements RoomObject {
   }
 
   getInstance<Instance>(type: abstract new (...args: never[]) => Instance) {
-    const instance = instances.get(native.getInstance(this.#handle));
-    if (instance === undefined) throw new Error(`the constructor of object "${this.path}" needs its own instance`);
+    const id = callAsOwner(undefined, () => native.getInstance(this.#handle)); // Go may call a constructor.
+    const instance = instances.get(id)!;
     if (!(instance instanceof type)) throw new TypeError(`the instance of object "${this.path}" is not a ${type.name}`);
+    trackMethods(instance, id);
     return instance;
   }
 
@@ -180,7 +182,7 @@ export class ObjectHandle implements RoomObject {
 
   delete() {
     recordWrite();
-    native.deleteObject(this.#handle);
+    callAsOwner(undefined, () => native.deleteObject(this.#handle)); // Go may call onClose.
   }
 
   discardChild(name: string) {

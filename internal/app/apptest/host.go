@@ -25,6 +25,8 @@ type Host struct {
 	Now         time.Time
 	// AlarmTime is the committed [protocol.RoomMetadata.AlarmTime].
 	AlarmTime int64
+	// Timers is the state after the last turn. It is due at once after the loss of a room with timers.
+	Timers app.TimerState
 	// Tasks holds the tasks that the current activation has started.
 	Tasks []app.Task
 	// Format is the stored format of the cluster.
@@ -75,7 +77,7 @@ func (h *Host) RunSingleTurn(event app.Event) *app.Effects {
 	event.Time, event.Instant = h.Now.Add(h.ClockOffset), env.Instant(h.Now.UnixNano())
 	h.Needs = nil
 	event.Format = h.Format
-	event.History = h.History
+	event.History, event.HadTimers = h.History, h.Timers.IsPending
 	event.InterruptedMigrations = h.interruptedMigrations
 	if err := h.Room.RunTurn(&event, &effects); err != nil {
 		panic(err)
@@ -83,6 +85,9 @@ func (h *Host) RunSingleTurn(event app.Event) *app.Effects {
 	h.Store.ApplyWrites(effects.Writes)
 	h.interruptedMigrations = h.interruptedMigrations.MergePlan(effects.Migrations)
 	h.Tasks = append(h.Tasks, effects.Tasks...)
+	if event.Kind != app.EventConstructSpeculatively || effects.Timers.IsPending && !h.Timers.IsPending {
+		h.Timers = effects.Timers
+	}
 	if effects.AlarmChanged {
 		h.AlarmTime = effects.AlarmTime
 	}
@@ -120,7 +125,7 @@ func (h *Host) ReloadRoom() {
 		OnMigrationNeed: func(need app.MigrationNeed) { h.Needs = append(h.Needs, need) },
 		ReadClock:       func() env.Instant { return env.Instant(h.Elapsed) },
 	})
-	h.Tasks = nil
+	h.Tasks, h.Timers.DueTime = nil, 0
 	h.endTaskRun()
 }
 
@@ -128,6 +133,7 @@ func (h *Host) ReloadRoom() {
 func (h *Host) DiscardInstances() {
 	// The room takes this write for a change of its objects. No key is in its range.
 	h.Room.ImportWrites([]protocol.Write{{Kind: protocol.WriteDeleteRange, Key: []byte{0}, Value: []byte{1}}})
+	h.Timers.DueTime = 0
 }
 
 // CrashRoom activates the room under the next epoch with an empty cache.

@@ -100,6 +100,8 @@ type batch struct {
 	loadRange protocol.KeyRange
 	page      protocol.Page
 	loadError error
+	// blockingWork is what a turn has yielded for, until the loop has started it.
+	blockingWork func()
 	// exitError is set if the turn of events[consumedCount] called [runtime.Goexit], which leaves instance unusable.
 	exitError error
 }
@@ -226,7 +228,7 @@ func (e *Executor) resumeCoroutine() {
 		e.coroutine = e.pool.coroutines.takeCoroutine(e)
 	}
 	switch e.coroutine.resumeBatch(); {
-	case e.isLoading:
+	case e.isLoading, e.blockingWork != nil:
 		return
 	case e.exitError != nil:
 		e.pool.coroutines.stopIfSuspended(e.coroutine)
@@ -290,19 +292,48 @@ func (e *Executor) recordTurnDuration() {
 func (e *Executor) loadPage(keys protocol.KeyRange) (protocol.Page, error) {
 	if e.loadError == nil {
 		e.isLoading, e.loadRange = true, keys
-		// The turn timeout must not count the wait for a worker after the page has arrived.
-		defer e.currentTurn.Store(e.currentTurn.Swap(0))
-		if e.isConstructing { // duration omits the wait too
-			e.setConstructing(false)
-			defer e.setConstructing(true)
-		}
-		turnTime := e.pool.loop.ReadJobClock() - e.turnStartTime
-		if !e.coroutine.suspendTurn() {
+		if !e.suspendTurn() {
 			e.page, e.loadError = protocol.Page{}, errCanceled
 		}
-		e.turnStartTime = e.pool.loop.ReadJobClock() - turnTime
 	}
 	return e.page, e.loadError
+}
+
+// suspendDuring implements [app.RoomConfig.Suspend]. It runs on the coroutine.
+func (e *Executor) suspendDuring(work func()) {
+	if e.loadError == nil {
+		if e.blockingWork = work; !e.suspendTurn() {
+			e.loadError = errCanceled
+		}
+	}
+}
+
+// startBlockingWork leaves isComputing set, so the owner sees a batch that waits for a worker.
+func (e *Executor) startBlockingWork() {
+	work := e.blockingWork
+	e.blockingWork, e.isComputing = nil, true
+	if e.owner != nil {
+		e.deliverEffects()
+	}
+	e.pool.loop.Go(work, func() {
+		if !e.pool.isClosed {
+			e.resumeTurn(protocol.Page{})
+		}
+	})
+}
+
+// suspendTurn runs on the coroutine, and reports false if that was stopped.
+func (e *Executor) suspendTurn() (isResumed bool) {
+	// The turn timeout must not count the wait for a worker after the page has arrived.
+	defer e.currentTurn.Store(e.currentTurn.Swap(0))
+	if e.isConstructing { // duration omits the wait too
+		e.setConstructing(false)
+		defer e.setConstructing(true)
+	}
+	turnTime := e.pool.loop.ReadJobClock() - e.turnStartTime
+	isResumed = e.coroutine.suspendTurn()
+	e.turnStartTime = e.pool.loop.ReadJobClock() - turnTime
+	return isResumed
 }
 
 // addMigrationNeed implements [app.RoomConfig.OnMigrationNeed]. It runs on the coroutine.
@@ -347,6 +378,8 @@ func (e *Executor) finishComputing() {
 	switch owner := e.owner; {
 	case e.pool.isClosed:
 		e.pool.coroutines.stopSuspended()
+	case e.blockingWork != nil:
+		e.startBlockingWork()
 	case owner == nil && e.isLoading:
 		e.Cancel()
 	case owner == nil:

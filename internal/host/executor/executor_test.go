@@ -24,6 +24,7 @@ type fixture struct {
 	pool     *executor.Pool
 	instance *executor.Instance
 	load     func(protocol.KeyRange) (protocol.Page, error)
+	suspend  func(work func())
 	runTurn  func() error
 	outputs  []protocol.Output // of each turn
 
@@ -39,7 +40,7 @@ type fixture struct {
 }
 
 func (f *fixture) NewRoom(config app.RoomConfig) app.Room {
-	f.load = config.Load
+	f.load, f.suspend = config.Load, config.Suspend
 	f.onConstruction, f.onMigrationNeed = config.OnConstruction, config.OnMigrationNeed
 	return f
 }
@@ -114,6 +115,29 @@ func TestBatchLimitFollowsTheCostOfTurnsButNotOfTheFirst(t *testing.T) {
 	}{{time.Second, executor.MaxBatchEvents}, {200 * time.Microsecond, 20}, {5 * time.Millisecond, 1}, {time.Microsecond, executor.MaxBatchEvents}} {
 		f.runTurnsWithCost(step.cost)
 		require.Equal(t, step.expectedLimit, f.instance.GetBatchLimit(), step.cost)
+	}
+}
+
+func TestBlockingWorkSuspendsTheTurnEvenIfItsBatchIsCanceled(t *testing.T) {
+	for _, isCanceled := range []bool{false, true} {
+		f := newFixture(t)
+		var steps []string
+		e := f.pool.TakeExecutor(f, f.instance)
+		f.runTurn = func() error {
+			f.suspend(func() {
+				if steps = append(steps, "work"); isCanceled {
+					f.process.Post(e.Cancel)
+				}
+			})
+			steps = append(steps, "resumed")
+			return nil
+		}
+		e.AddEvent(app.Event{})
+		e.Start(executor.BatchOptions{})
+		f.world.RunFor(time.Minute)
+		require.Equal(t, []string{"work", "resumed"}, steps)
+		require.Equal(t, isCanceled, f.finishedCount == 0)
+		require.Zero(t, f.pool.CountBatches())
 	}
 }
 

@@ -39,6 +39,7 @@ type Instance struct {
 func NewInstance(application app.Application, config app.RoomConfig) *Instance {
 	instance := &Instance{RoomID: config.ID}
 	config.Load = func(keys protocol.KeyRange) (protocol.Page, error) { return instance.executor.loadPage(keys) }
+	config.Suspend = func(work func()) { instance.executor.suspendDuring(work) }
 	config.OnMigrationNeed = func(need app.MigrationNeed) { instance.executor.addMigrationNeed(need) }
 	config.ReadClock = func() env.Instant { return instance.executor.pool.loop.Now() }
 	config.OnConstruction = func(isRunning bool) { instance.executor.setConstructing(isRunning) }

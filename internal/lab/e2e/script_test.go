@@ -1,11 +1,13 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/coder/websocket"
@@ -93,4 +95,48 @@ func TestDevDeploysAScriptThatRenamesAType(t *testing.T) {
 		_, err := getMonitoringPage(host, "/metrics")
 		require.NoError(t, err, host.ID)
 	}
+}
+
+// The client only listens, so nothing but the timer keeps the room awake or constructs its instance.
+func TestIntervalOfAScriptOutlastsTheIdleTimeoutAMoveACrashAndIsolation(t *testing.T) {
+	t.Parallel()
+	fixture, path := newDevFixture(t), filepath.Join(t.TempDir(), "rooms.ts")
+	require.NoError(t, os.WriteFile(path, []byte(`export default { clock: class {
+		constructor() { setInterval((room) => room.broadcast(String(room.epoch)), 1500); }
+	} };`), 0o600))
+	flags := []string{"--script", path, "--host-flag=--idle-timeout=200ms"}
+	dev := startProcess(t, filepath.Join(t.TempDir(), "dev.log"), slices.Concat([]string{binaryPath}, fixture.buildArgs(), flags)...)
+	dev.waitForOutput("/rooms/clock/demo")
+	socket, _, err := wsdial.Dial(newContext(t), fixture.readManifest().ListGatewayURLs()[0]+"/rooms/clock/a", nil) //nolint:bodyclose // The socket owns it.
+	require.NoError(t, err)
+	defer func() { _ = socket.CloseNow() }()
+	readEpoch := func() string {
+		_, frame, err := socket.Read(newContext(t))
+		require.NoError(t, err)
+		return string(frame)
+	}
+	epoch := readEpoch()
+	awaitNextEpoch := func() {
+		for previous := epoch; epoch == previous; {
+			epoch = readEpoch()
+		}
+	}
+	runAdmin := func(args ...string) string {
+		return runCommand(t, append(args, "--data-dir", fixture.dataDirectory)...).requireSuccess()
+	}
+	runAdmin("move", "clock/a")
+	awaitNextEpoch()
+
+	var room struct{ Owner string }
+	require.NoError(t, json.Unmarshal([]byte(runAdmin("inspect", "clock/a", "--json")), &room))
+	for _, host := range fixture.readManifest().ListNodes(protocol.RoleHost) {
+		if host.ID == room.Owner {
+			require.NoError(t, syscall.Kill(host.PID, syscall.SIGKILL))
+		}
+	}
+	awaitNextEpoch()
+
+	runAdmin("isolate", "clock/a")
+	readEpoch()
+	readEpoch()
 }

@@ -1,13 +1,15 @@
 // Package pool shares script runtimes between rooms.
 //
-// Invariant: a turn has a runtime to itself, and waits at most maxComputeWait for one. A room prefers the runtime
+// Invariant: a turn has a runtime to itself, and blocks its worker for at most maxComputeWait. A room prefers the runtime
 // that has its instances. Those are a cache, so the room can leave them and construct them again in another runtime.
+// A room that would lose timers waits longer instead, but without a worker.
 //
 // For example, rooms A and B share a runtime, and a turn of A is suspended within JavaScript while the store reads a page.
 // A turn of B finds the runtime waiting, and joins a free one. If B blocked instead, it could hold the only worker on which A can resume.
 package pool
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,15 +19,21 @@ import (
 const (
 	// sharedCount runtimes are created before any two rooms share one, and kept. More exist only while rooms use them.
 	sharedCount = 32
-	// A Go function of a runtime that has taken minSuspension is probably suspended, and not reading the cache.
+	// A load that has taken minSuspension probably waits for the store, and not for a prefetched page.
 	minSuspension = 500 * time.Microsecond
 	// maxComputeWait bounds the wait for a turn that computes. Constructing instances again usually costs less.
 	maxComputeWait = 20 * time.Millisecond
 )
 
+// The errors of [Lease.Reacquire].
+var (
+	ErrBusy   = errors.New("another room holds the JavaScript runtime for too long")
+	ErrFailed = errors.New("another room has exceeded a limit of the shared JavaScript runtime")
+)
+
 // Runtime is what the pool needs of a runtime. Only the holder calls it, except for GetWaitDuration.
 type Runtime interface {
-	// GetWaitDuration returns for how long the holder has been in a call that may be suspended, or zero.
+	// GetWaitDuration returns for how long the holder has waited for a load, or zero.
 	GetWaitDuration() time.Duration
 	HasFailed() bool
 	// FreeInstances gets the IDs that [Lease.DiscardInstance] got.
@@ -48,6 +56,8 @@ type slot[R Runtime] struct {
 	runtime R
 	// token has an element while the slot is free. It is closed with the runtime.
 	token chan struct{}
+	// isHolderSuspended says that the holder has got the token without a worker, and waits for one.
+	isHolderSuspended atomic.Bool
 
 	// The pool's mutex guards these.
 	leaseCount   int
@@ -68,52 +78,94 @@ type Lease[R Runtime] struct {
 // GetRuntime may be used between [Pool.Acquire] and [Lease.Release].
 func (l *Lease[R]) GetRuntime() R { return l.slot.runtime }
 
-// Acquire returns previous if it can take that runtime. Otherwise it ends previous, unless that is nil, and returns a new lease.
-func (p *Pool[R]) Acquire(previous *Lease[R]) (*Lease[R], error) {
-	if previous != nil {
-		if previous.slot.awaitToken() {
-			return previous, nil
-		}
-		p.RelocationCount.Add(1)
+// Acquire returns a new lease, whose runtime the caller holds.
+func (p *Pool[R]) Acquire() (*Lease[R], error) {
+	if s := p.takeFreeSlot(); s != nil {
+		return &Lease[R]{p, s}, nil
 	}
-	s := p.takeFreeSlot()
-	if s == nil {
-		runtime, err := p.newRuntime()
-		if err != nil {
-			return previous, err
-		}
-		s = &slot[R]{runtime: runtime, token: make(chan struct{}, 1), leaseCount: 1}
+	lease, err := p.AcquirePrivate()
+	if err == nil {
 		p.mutex.Lock()
-		p.slots = append(p.slots, s)
+		p.slots = append(p.slots, lease.slot)
 		p.mutex.Unlock()
 	}
-	if previous != nil {
-		previous.End()
-	}
-	return &Lease[R]{p, s}, nil
+	return lease, err
 }
 
-func (s *slot[R]) tryToken() bool {
-	select {
-	case _, isOpen := <-s.token:
-		return isOpen
-	default:
-		return false
+// AcquirePrivate is like Acquire, for a new runtime that ends with the lease.
+func (p *Pool[R]) AcquirePrivate() (*Lease[R], error) {
+	runtime, err := p.newRuntime()
+	if err != nil {
+		return nil, err
 	}
+	return &Lease[R]{p, &slot[R]{runtime: runtime, token: make(chan struct{}, 1), leaseCount: 1}}, nil
 }
 
-func (s *slot[R]) awaitToken() bool {
-	if s.tryToken() {
-		return true
-	}
-	for deadline := time.Now().Add(maxComputeWait); s.runtime.GetWaitDuration() < minSuspension && time.Now().Before(deadline); {
+// Reacquire takes the runtime for another turn. If timeout is positive, it waits that long within
+// suspend, behind those that have waited longer. After an error, the caller must call [Lease.End].
+func (l *Lease[R]) Reacquire(timeout time.Duration, suspend func(work func())) (err error) {
+	s := l.slot
+	if timeout == 0 {
+		err = s.awaitToken(maxComputeWait)
+	} else if err = s.awaitToken(minSuspension); errors.Is(err, ErrBusy) {
+		result := make(chan error, 1)
+		suspend(func() { result <- s.awaitHandoff(timeout) })
 		select {
-		case _, isOpen := <-s.token:
-			return isOpen
-		case <-time.After(minSuspension):
+		case err = <-result:
+		default: // The process is ending, so suspend has not waited.
+		}
+		if err == nil {
+			s.isHolderSuspended.Store(false)
 		}
 	}
-	return s.tryToken()
+	if err != nil {
+		l.pool.RelocationCount.Add(1)
+	}
+	return err
+}
+
+func (s *slot[R]) tryToken() bool { return s.receiveToken(0) == nil }
+
+// awaitToken blocks a worker, so it ends early if the holder may need one.
+func (s *slot[R]) awaitToken(timeout time.Duration) error {
+	err := s.receiveToken(0)
+	for waitTime := time.Duration(0); errors.Is(err, ErrBusy) && waitTime < timeout; {
+		if s.isHolderSuspended.Load() || s.runtime.GetWaitDuration() >= minSuspension {
+			break
+		}
+		startTime := time.Now()
+		err = s.receiveToken(minSuspension)
+		waitTime += time.Since(startTime)
+	}
+	return err
+}
+
+func (s *slot[R]) awaitHandoff(timeout time.Duration) error {
+	err := s.receiveToken(timeout)
+	if err == nil {
+		s.isHolderSuspended.Store(true)
+	}
+	return err
+}
+
+func (s *slot[R]) receiveToken(timeout time.Duration) error {
+	var isOpen bool
+	select {
+	case _, isOpen = <-s.token:
+	default:
+		if timeout == 0 {
+			return ErrBusy
+		}
+		select {
+		case _, isOpen = <-s.token:
+		case <-time.After(timeout):
+			return ErrBusy
+		}
+	}
+	if !isOpen {
+		return ErrFailed
+	}
+	return nil
 }
 
 // takeFreeSlot prefers an unused runtime, then a new one up to sharedCount, and then takes turns.
@@ -162,7 +214,8 @@ func (p *Pool[R]) cleanSlot(s *slot[R]) (isClosed bool) {
 
 	p.mutex.Lock()
 	index := slices.Index(p.slots, s)
-	if isClosed = s.runtime.HasFailed() || s.leaseCount == 0 && index >= sharedCount; isClosed {
+	isKept := index >= 0 && index < sharedCount
+	if isClosed = s.runtime.HasFailed() || s.leaseCount == 0 && !isKept; isClosed && index >= 0 {
 		p.slots = slices.Delete(p.slots, index, index+1)
 	}
 	p.mutex.Unlock()
@@ -178,7 +231,7 @@ func (l *Lease[R]) DiscardInstance(id int) {
 	l.requestCleanup(func() { l.slot.discardedIDs = append(l.slot.discardedIDs, id) })
 }
 
-// End must be called once, unless [Pool.Acquire] has replaced the lease.
+// End must be called once.
 func (l *Lease[R]) End() { l.requestCleanup(func() { l.slot.leaseCount-- }) }
 
 func (l *Lease[R]) requestCleanup(change func()) {
@@ -191,7 +244,7 @@ func (l *Lease[R]) requestCleanup(change func()) {
 	}
 }
 
-// CountRuntimes includes those that are held.
+// CountRuntimes includes those that are held, and no private one.
 func (p *Pool[R]) CountRuntimes() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

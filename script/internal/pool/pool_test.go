@@ -38,7 +38,13 @@ func newTestPool() *Pool[*fakeRuntime] {
 }
 
 func acquireLease(t *testing.T, p *Pool[*fakeRuntime], previous *testLease) *testLease {
-	lease, err := p.Acquire(previous)
+	if previous != nil {
+		if previous.Reacquire(0, nil) == nil {
+			return previous
+		}
+		defer previous.End()
+	}
+	lease, err := p.Acquire()
 	assert.NoError(t, err)
 	return lease
 }

@@ -1,6 +1,7 @@
 package quickjs
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -15,6 +16,12 @@ type Args []any
 type argumentError string
 
 func (e argumentError) Error() string { return string(e) }
+
+// IsArgumentError reports whether err is the panic of a getter.
+func IsArgumentError(err error) bool {
+	_, isArgument := errors.AsType[argumentError](err)
+	return isArgument
+}
 
 // Get returns nil for null, undefined and a missing argument.
 func (a Args) Get(index int) any {

@@ -40,7 +40,7 @@ func (e *Exception) Error() string {
 func (e *Exception) Unwrap() error { return e.cause }
 
 func (vm *VM) throwError(err error) value {
-	if _, isArgument := errors.AsType[argumentError](err); isArgument {
+	if IsArgumentError(err) {
 		lib.XJS_ThrowTypeError(vm.tls, vm.context, vm.pushText(""), 0)
 		vm.popText("")
 	} else if plain := lib.XJS_NewError(vm.tls, vm.context); plain.Ftag == lib.EJS_TAG_OBJECT {

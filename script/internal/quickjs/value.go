@@ -77,7 +77,7 @@ func (vm *VM) setProperty(object value, name string, v value) {
 // Text is a string whose bytes [VM.Call] or a [Function] passes without a copy in Go.
 type Text []byte
 
-// convertToJS also accepts int and [Text]. A nil []byte or Text is empty. The result can be an exception.
+// convertToJS also accepts int, []int and [Text]. A nil []byte or Text is empty. The result can be an exception.
 func (vm *VM) convertToJS(input any) value {
 	switch input := input.(type) {
 	case nil:
@@ -97,6 +97,12 @@ func (vm *VM) convertToJS(input any) value {
 		return vm.newString(unsafe.String(unsafe.SliceData(input), len(input)))
 	case []byte:
 		return vm.newUint8Array(unsafe.String(unsafe.SliceData(input), len(input)))
+	case []int:
+		elements := make([]any, len(input))
+		for index, element := range input {
+			elements[index] = element
+		}
+		return vm.convertToJS(elements)
 	case []any:
 		array := lib.XJS_NewArray(vm.tls, vm.context)
 		for index := 0; index < len(input) && array.Ftag != lib.EJS_TAG_EXCEPTION; index++ {

@@ -10,8 +10,6 @@ import (
 	"fmt"
 	"runtime/debug"
 	"sync"
-	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"modernc.org/libc"
@@ -21,34 +19,13 @@ import (
 // GlobalName is the global object that has the Go functions, and to which a program adds those that [VM.Call] calls.
 const GlobalName = "__roomd"
 
-const (
-	// minExcusedWait keeps the short calls of an endless loop from extending its time limit.
-	minExcusedWait = 200 * time.Microsecond
-	// maxChargedInterval is the most that counts between two checks of the limit, so a stopped process fails no call.
-	maxChargedInterval = 250 * time.Millisecond
-)
-
-var (
-	// ErrTimeout ends a call that has computed for [Limits.Timeout], or that [VM.Interrupt] has stopped.
-	ErrTimeout = errors.New("the script has exceeded its time limit")
-	// ErrOutOfMemory ends a call that has reached [Limits.MaxGrowth].
-	ErrOutOfMemory = errors.New("the script has exceeded its memory limit")
-	// ErrPendingPromise is the result of a call whose promise no job settles.
-	ErrPendingPromise = errors.New("the promise has not settled")
-)
+// ErrPendingPromise is the result of a call whose promise no job settles.
+var ErrPendingPromise = errors.New("the promise has not settled")
 
 // Function is a Go function that JavaScript can call. Its error is thrown.
 type Function func(args Args) (any, error)
 
-// Limits apply to each outermost [VM.Call] or [VM.Run], with its promise jobs.
-type Limits struct {
-	// Timeout omits the time in Go functions that wait.
-	Timeout time.Duration
-	// MaxGrowth is how many bytes the heap may grow.
-	MaxGrowth int
-}
-
-// VM is one heap with one global object. Calls may nest, but only Interrupt and GetWaitStartTime may be concurrent with others.
+// VM is one heap with one global object. Calls may nest, but only Interrupt may be concurrent with others.
 type VM struct {
 	tls              *libc.TLS
 	runtime, context uintptr
@@ -58,12 +35,13 @@ type VM struct {
 	exports          map[string]value
 	largeTexts       []uintptr
 
-	depth int
-	// computeTime is what counts towards the timeout, up to checkTime.
-	computeTime, checkTime time.Duration
-	heapLimit              int
-	// isHeapLimitShared keeps a call from renewing heapLimit.
-	isHeapLimitShared bool
+	depth  int
+	clock  computeClock
+	ticker checkTicker
+	// semaphore is that of SetSemaphore.
+	semaphore      chan struct{}
+	holdsSemaphore bool
+	heapLimit      int
 	// failure, once set, ends every call. JavaScript cannot catch it, and may have left its state half changed.
 	failure error
 	// thrownErrors has the errors of Go functions in the outermost call. An exception names its element.
@@ -71,8 +49,8 @@ type VM struct {
 	// rejections has the rejected promises without a handler, in order.
 	rejections []value
 
-	isInterrupted atomic.Bool
-	waitStartTime atomic.Int64
+	// interruption is closed by Interrupt.
+	interruption chan struct{}
 }
 
 // vms has each open *VM under its runtime's address, for the engine's callbacks.
@@ -83,20 +61,16 @@ func findVM(runtime uintptr) *VM {
 	return vm.(*VM)
 }
 
-var clockOrigin = time.Now()
-
-// ReadClock returns a positive monotonic time.
-func ReadClock() time.Duration { return time.Since(clockOrigin) + 1 }
-
 // getFunctionPointer returns what the translated engine expects for a C function pointer.
 func getFunctionPointer(function any) uintptr { return (*[2]uintptr)(unsafe.Pointer(&function))[1] }
 
 // New returns a VM whose global object [GlobalName] has functions.
 func New(limits *Limits, functions map[string]Function) *VM {
-	vm := &VM{tls: libc.NewTLS(), limits: limits, exports: map[string]value{}}
+	vm := &VM{tls: libc.NewTLS(), limits: limits, exports: map[string]value{}, interruption: make(chan struct{})}
 	vm.runtime = lib.XJS_NewRuntime(vm.tls)
 	vms.Store(vm.runtime, vm)
 	vm.context = lib.XJS_NewContext(vm.tls, vm.runtime)
+	vm.ticker.counter = &view[lib.TJSContext](vm.context).Finterrupt_counter
 	lib.XJS_SetContextOpaque(vm.tls, vm.context, vm.runtime)
 	lib.XJS_SetInterruptHandler(vm.tls, vm.runtime, getFunctionPointer(checkInterrupt), 0)
 	lib.XJS_SetHostPromiseRejectionTracker(vm.tls, vm.runtime, getFunctionPointer(trackRejection), vm.runtime)
@@ -124,39 +98,6 @@ func (vm *VM) Close() {
 	lib.XJS_FreeRuntime(vm.tls, vm.runtime)
 	vm.tls.Close()
 }
-
-// HasFailed reports that a call has exceeded a limit. The VM can then only be closed.
-func (vm *VM) HasFailed() bool { return vm.failure != nil }
-
-// Interrupt makes the running or the next call fail.
-func (vm *VM) Interrupt() { vm.isInterrupted.Store(true) }
-
-// GetHeapSize returns the bytes that the VM has allocated.
-func (vm *VM) GetHeapSize() int {
-	return int(view[lib.TJSRuntime](vm.runtime).Fmalloc_ctx.Fmalloc_state.Fmalloc_size)
-}
-
-// Wait runs work, which a Go function needs and which may block. If it takes long, it does not count towards the time limit.
-func (vm *VM) Wait(work func()) {
-	startTime := ReadClock()
-	vm.chargeTime(startTime)
-	vm.waitStartTime.Store(int64(startTime))
-	work()
-	vm.waitStartTime.Store(0)
-	if now := ReadClock(); now-startTime >= minExcusedWait {
-		vm.checkTime = now
-	}
-}
-
-func (vm *VM) chargeTime(now time.Duration) {
-	vm.computeTime, vm.checkTime = vm.computeTime+min(now-vm.checkTime, maxChargedInterval), now
-	if vm.failure == nil && (vm.isInterrupted.Load() || vm.computeTime > vm.limits.Timeout) {
-		vm.failure = fmt.Errorf("%w of %s", ErrTimeout, vm.limits.Timeout)
-	}
-}
-
-// GetWaitStartTime returns when the running [VM.Wait] began, or zero.
-func (vm *VM) GetWaitStartTime() time.Duration { return time.Duration(vm.waitStartTime.Load()) }
 
 // Compile returns the bytecode of a script, which any VM can run. name appears in stack traces.
 func (vm *VM) Compile(name, source string) ([]byte, error) {
@@ -198,8 +139,8 @@ func (vm *VM) Run(bytecode []byte) error {
 	return err
 }
 
-// Call calls a function of [GlobalName]. The outermost call then runs all promise jobs, even after an exception,
-// and fails if one leaves a rejection unhandled. If the result is a promise, Call returns its outcome.
+// Call calls a function of [GlobalName], and then runs the promise jobs that it has queued, even after an exception.
+// The outermost call fails if a rejection is left unhandled. If the result is a promise, Call returns its outcome.
 func (vm *VM) Call(name string, args ...any) (any, error) {
 	return vm.evaluate(func() value {
 		function, isCached := vm.exports[name]
@@ -222,46 +163,48 @@ func (vm *VM) Call(name string, args ...any) (any, error) {
 	})
 }
 
-// ShareHeapLimit applies [Limits.MaxGrowth] to the sum of all calls that run makes, instead of to each.
-func (vm *VM) ShareHeapLimit(run func()) {
-	vm.renewHeapLimit()
-	vm.isHeapLimitShared = true
-	run()
-	vm.isHeapLimitShared = false
-}
-
-func (vm *VM) renewHeapLimit() {
-	vm.heapLimit = vm.GetHeapSize() + vm.limits.MaxGrowth
-	lib.XJS_SetMemoryLimit(vm.tls, vm.runtime, lib.Tsize_t(vm.heapLimit))
-}
-
 func (vm *VM) evaluate(run func() value) (output any, err error) {
 	if vm.failure != nil {
 		return nil, vm.failure
 	}
 	isOutermost := vm.depth == 0
 	if isOutermost {
-		vm.computeTime, vm.checkTime = 0, ReadClock()
-		if !vm.isHeapLimitShared {
-			vm.renewHeapLimit()
-		}
+		vm.startClock()
+	} else {
+		defer vm.setJobsAside()()
 	}
 	vm.depth++
 	result := run()
 	if result.Ftag == lib.EJS_TAG_EXCEPTION {
 		err = vm.takeException()
 	}
-	if isOutermost {
-		err = errors.Join(err, vm.runJobs())
-	}
-	if err == nil {
+	if err = cmp.Or(err, vm.runJobs()); err == nil {
 		output, err = vm.convertOutcome(result)
 	}
 	vm.freeValue(result)
-	if vm.depth--; isOutermost {
+	if isOutermost {
 		err = vm.finishCall(err)
+		vm.stopClock()
 	}
+	vm.depth--
 	return output, err
+}
+
+// setJobsAside empties the engine's queue of promise jobs until restore is called. A nested call can then
+// finish its own jobs, without running those of the function that is suspended in the middle of its body.
+func (vm *VM) setJobsAside() (restore func()) {
+	address := vm.runtime + unsafe.Offsetof(lib.TJSRuntime{}.Fjob_list)
+	head := view[lib.Tlist_head](address)
+	outer := *head
+	*head = lib.Tlist_head{Fprev: address, Fnext: address}
+	return func() {
+		remaining := *head // It has jobs only if the VM has failed. Close frees them.
+		if *head = outer; remaining.Fnext != address {
+			view[lib.Tlist_head](remaining.Fnext).Fprev = head.Fprev
+			view[lib.Tlist_head](head.Fprev).Fnext = remaining.Fnext
+			head.Fprev = remaining.Fprev
+		}
+	}
 }
 
 func (vm *VM) runJobs() (err error) {
@@ -306,14 +249,6 @@ func (vm *VM) finishCall(err error) error {
 		return vm.failure
 	}
 	return err
-}
-
-func checkInterrupt(_ *libc.TLS, runtime, _ uintptr) int32 {
-	vm := findVM(runtime)
-	if vm.depth > 0 {
-		vm.chargeTime(ReadClock())
-	}
-	return libc.BoolInt32(vm.failure != nil)
 }
 
 func trackRejection(tls *libc.TLS, context uintptr, promise, _ value, isHandled lib.TBOOL, runtime uintptr) {

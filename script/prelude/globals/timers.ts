@@ -1,6 +1,7 @@
 import type { RoomObject } from "../../server/src/index.js";
 import { native } from "../native.js";
 import { allocateId } from "../operations.js";
+import { getMethodOwnerId } from "../owner.js";
 
 type Callback = (...args: unknown[]) => unknown;
 
@@ -22,14 +23,15 @@ function startTimer(callback: Callback, delay: unknown, args: unknown[], repeats
   if (typeof callback !== "function") throw new TypeError("a timer's callback must be a function");
   const id = allocateId();
   const milliseconds = Math.min(Math.max(Number(delay) || 0, 0), maxDelay);
-  const ownerId = native.setTimer(id, milliseconds);
+  const ownerId = native.setTimer(id, milliseconds, getMethodOwnerId());
+  if (ownerId === undefined) return id;
   const owner = owners.get(ownerId) ?? new Set();
   owners.set(ownerId, owner.add(id));
   timers.set(id, { callback, args, interval: repeats ? Math.max(milliseconds, 1) : undefined, owner });
   return id;
 }
 
-function deleteTimer(id: number) {
+export function deleteTimer(id: number) {
   timers.get(id)?.owner.delete(id);
   timers.delete(id);
 }
@@ -44,8 +46,8 @@ export function clearTimeout(id: unknown) {
 /** In a room, a callback without arguments of its own gets the root, since the handles of earlier turns are stale. */
 export function runTimer(id: number, root: RoomObject | undefined) {
   const { callback, args, interval } = timers.get(id)!;
-  if (interval === undefined) deleteTimer(id);
-  else native.setTimer(id, interval);
+  if (interval !== undefined) native.setTimer(id, interval);
+  else if (!root) deleteTimer(id); // Go frees the timer of a room after the turn.
   const result = args.length === 0 && root ? callback(root) : callback(...args);
   return root && result; // A task's timer may start work that outlasts it.
 }

@@ -45,7 +45,12 @@ func (r *Recorder) NewRoom(config app.RoomConfig) app.Room {
 		runtime.AddCleanup(room, r.table.freeSlot, room.slot)
 	}
 	config.Load = room.loadPage
-	outer := app.RoomConfig{StartGoroutine: config.StartGoroutine}
+	outer := app.RoomConfig{StartGoroutine: config.StartGoroutine, Suspend: config.Suspend}
+	config.Suspend = func(work func()) { // like loadPage
+		room.leaveTurn()
+		defer room.enterTurn()
+		outer.SuspendDuring(work)
+	}
 	config.StartGoroutine = func(work func()) { outer.RunInBackground(func() { room.runRecorded(work) }) }
 	room.Room = r.Application.NewRoom(config)
 	return room

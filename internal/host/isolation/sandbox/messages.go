@@ -60,6 +60,7 @@ type TurnReply struct {
 	Messages          app.MessageEffects
 	AlarmTime         int64
 	AlarmChanged      bool
+	Timers            app.TimerState
 	ReplayNeed        app.ReplayNeed
 	Failure           string
 	FailureCount      int

@@ -128,7 +128,7 @@ func (i *remoteInstance) appendEffects(effects *app.Effects, reply *TurnReply) {
 	effects.RequiredSchema = max(effects.RequiredSchema, reply.RequiredSchema)
 	effects.QueryCount += reply.QueryCount
 	effects.WaitShare, effects.IsWaitSampled = reply.WaitShare, reply.IsWaitSampled
-	effects.HasConversionStep = reply.HasConversionStep
+	effects.HasConversionStep, effects.Timers = reply.HasConversionStep, reply.Timers
 	effects.ReplayNeed = cmp.Or(reply.ReplayNeed, effects.ReplayNeed)
 	effects.Outputs = append(effects.Outputs, reply.Outputs...)
 	effects.Presence = append(effects.Presence, reply.Presence...)

@@ -185,7 +185,7 @@ func (i *servedInstance) runTurn(request *TurnRequest, logger *slog.Logger) {
 		Presence: effects.Presence, AlarmTime: effects.AlarmTime, AlarmChanged: effects.AlarmChanged, Repeat: effects.Repeat,
 		Failure: effects.Failure, FailureCount: effects.FailureCount, RequiredSchema: effects.RequiredSchema, MemorySize: i.MemorySize(),
 		WaitShare: effects.WaitShare, IsWaitSampled: effects.IsWaitSampled,
-		ReplayNeed: effects.ReplayNeed, Messages: effects.Messages, HasConversionStep: effects.HasConversionStep,
+		ReplayNeed: effects.ReplayNeed, Messages: effects.Messages, HasConversionStep: effects.HasConversionStep, Timers: effects.Timers,
 	}
 	reply.Migrations, reply.SharedPendingCount = i.plans.encodePlan(effects.Migrations)
 	for _, task := range effects.Tasks {
