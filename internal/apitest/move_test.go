@@ -57,10 +57,10 @@ func TestSpeculativeConstructionIsDiscardedUnlessItOnlyReadsTheCache(t *testing.
 func TestImportedWritesDiscardInstancesUnlessTheyOnlyCountFrames(t *testing.T) {
 	host, handler := newHost()
 	host.RunTurn(newOpenEvent(1, protocol.Request{Session: "session"}))
-	source := host.Room
 	host.MoveRoom()
 	target := host.Room
-	host.Room = source
+	host.Room = nil // The source is a room that MoveRoom has not closed.
+	host.ReloadRoom()
 
 	counted := host.RunTurn(newFrameEvent(1, "")).Writes
 	require.NotEmpty(t, counted)

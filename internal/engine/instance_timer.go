@@ -154,8 +154,8 @@ type restartQueue struct {
 	// prefixes is sorted, which puts parents first.
 	prefixes []string
 	dueTime  env.Instant
-	// hasInherited says that the room has read [app.Event.HadTimers].
-	hasInherited bool
+	// hasInherited says that hadTimers has been read from [app.Event.HadTimers].
+	hasInherited, hadTimers bool
 }
 
 func (q *restartQueue) addPrefix(prefix string) {
@@ -173,7 +173,7 @@ func (q *restartQueue) removePrefix(prefix string) {
 // inheritTimers restarts the root if a predecessor of this room value had timers. Their owners are not known.
 func (q *restartQueue) inheritTimers(event *app.Event) {
 	if !q.hasInherited && event.Kind != app.EventConstructSpeculatively {
-		if q.hasInherited = true; event.HadTimers {
+		if q.hasInherited, q.hadTimers = true, event.HadTimers; q.hadTimers {
 			q.addPrefix(rootPrefix)
 		}
 	}
@@ -187,7 +187,11 @@ func (q *restartQueue) findDuePrefix(event *app.Event) (prefix string, isDue boo
 }
 
 // describeTimers returns when the room needs its next [app.EventTimer].
+// It is the zero value for a type without timers, unless another build of that type has had some.
 func (r *room) describeTimers() app.TimerState {
+	if r.definition.NewEnvironment == nil && !r.restarts.hadTimers {
+		return app.TimerState{}
+	}
 	timer, hasTimer := r.timers.findEarliest()
 	if len(r.restarts.prefixes) > 0 && (!hasTimer || r.restarts.dueTime < timer.dueTime) {
 		return app.TimerState{IsKnown: true, IsPending: true, DueTime: r.restarts.dueTime}
