@@ -6,7 +6,7 @@
 //
 // Writes apply at once and are logged until [Cache.Commit] or [Cache.Rollback].
 // A loaded page reflects every committed write and no logged one. Hence cached
-// state takes precedence over a page, and eviction reapplies the log.
+// state takes precedence over a page, and eviction reapplies the writes of its range.
 package keycache
 
 import (
@@ -45,6 +45,8 @@ type Cache struct {
 	version uint64
 
 	log []loggedWrite
+	// logSize is at least the part of Size that the logged writes need, which no eviction can free.
+	logSize int
 }
 
 // loggedWrite is an uncommitted write, with the state that it replaced.
@@ -144,12 +146,17 @@ func (c *Cache) Rollback() {
 func (c *Cache) logWrite(kind protocol.WriteKind, key, value string) Replaced {
 	previous := c.applyWrite(kind, key, value)
 	c.log = append(c.log, loggedWrite{kind, key, value, previous})
+	if kind == protocol.WritePut {
+		c.logSize += len(key) + len(value) + entryOverhead
+	} else {
+		c.logSize += rangeOverhead
+	}
 	return previous.Replaced
 }
 
 func (c *Cache) clearLog() {
 	clear(c.log)
-	c.log = c.log[:0]
+	c.log, c.logSize = c.log[:0], 0
 	if cap(c.log) > maxRetainedLogLength {
 		c.log = nil
 	}
@@ -220,13 +227,11 @@ func (c *Cache) Evict(start, end string) {
 
 // evictExcess enforces maxSize by sweeping the key space cyclically. That needs no
 // bookkeeping per access, and costs a hot key one load per maxSize bytes of traffic.
+// Logged writes do not count, or a large turn would evict the whole cache at each load.
 func (c *Cache) evictExcess() {
-	if c.Size() <= c.maxSize {
-		return
-	}
-	for c.Size() > c.maxSize {
+	for limit := c.maxSize + c.logSize; c.Size() > limit; {
 		start, end := c.evictionCursor, EndKey
-		remaining := c.Size() - c.maxSize + c.maxSize/128
+		remaining := c.Size() - limit + c.maxSize/128
 		c.evictionCursor = ""
 		c.entries.Ascend(start, func(key, value string) bool {
 			if remaining <= 0 {
@@ -237,9 +242,20 @@ func (c *Cache) evictExcess() {
 			return true
 		})
 		c.Evict(start, end)
+		c.reapplyWrites(start, end)
 	}
-	for _, write := range c.log {
-		c.applyWrite(write.kind, write.key, write.value)
+}
+
+// reapplyWrites restores the effect of the logged writes on [start, end).
+func (c *Cache) reapplyWrites(start, end string) {
+	for index := range c.log {
+		switch write := &c.log[index]; {
+		case write.key >= end:
+		case write.kind == protocol.WriteDeleteRange && write.value > start:
+			c.applyWrite(write.kind, max(write.key, start), min(write.value, end))
+		case write.key >= start:
+			c.applyWrite(write.kind, write.key, write.value)
+		}
 	}
 }
 
