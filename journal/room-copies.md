@@ -19,6 +19,19 @@ The only additions are two receipt states, and a successful outcome that is repo
 | Keep old versions of keys in the store | It would give the calling turn's state always, with a new format and a cost for every commit |
 | **The target's host reads an export** | Chosen. It is the store's code for `export`, with one new field that skips to a child's keys. The copy is some commit between the call and the result |
 
+## Sources that must be migrated
+
+A child's keys can depend on the migration of an ancestor, which a copy of that child does not take along.
+
+| Option, all reasoned | Verdict |
+|---|---|
+| Refuse such a source | Every old version would need a request before a child could be restored from it. |
+| Wait | Nothing else uses a version, so that would never end. |
+| The target stores a message to the source | It would queue behind a copy in the other direction, and two such copies would block each other. |
+| **The target's host sends a delivery that is not stored** | Chosen. A migration is idempotent, so it needs no receipt, and the copy's own retries repeat it. |
+
+A failed migration fails the copy. Messages wait for a corrected build instead, but a restore that ran hours later would replace all edits of that time.
+
 ## Writing the target
 
 | Option | Verdict |
@@ -63,5 +76,5 @@ In the simulator and in `chaos`, each key of a room follows from its version, so
 
 ## Not done
 
-- An interrupted copy starts again from its first part. A target that moves more often than a copy takes never finishes one.
+- A copy that a crash interrupts starts again from its first part.
 - Rooms of different types cannot be copied to each other, because their schemas are unrelated.

@@ -33,5 +33,20 @@ func (r *Room) receiveCopy(delivery *protocol.MessageDelivery) (outcome protocol
 			break
 		}
 	}
+	if outcome.Status == protocol.MessageSourceStale {
+		return r.migrateCopySource(delivery)
+	}
 	return outcome
+}
+
+// migrateCopySource returns the outcome of the attempt at delivery that has found its source stale.
+func (r *Room) migrateCopySource(delivery *protocol.MessageDelivery) protocol.MessageOutcome {
+	request := delivery.Message.Copy
+	outcome := r.group.findRoom(request.Source).runMessageEvent(app.MessageEvent{Delivery: &protocol.MessageDelivery{
+		Message: protocol.RoomMessage{ReceiverPath: request.SourcePath}, SourceSchema: r.host.Application.RoomTypes()[0].Schema,
+	}})
+	if outcome.Status == protocol.MessageRejected {
+		return r.runMessageEvent(app.MessageEvent{Delivery: delivery, Part: &app.CopyPart{SourceFailure: outcome.Reason, IsLast: true}})
+	}
+	return protocol.MessageOutcome{Status: protocol.MessageRetry, Delay: outcome.Delay}
 }

@@ -20,6 +20,10 @@ type CopyPart struct {
 	// RoomRecord is the source's value at [RoomRecordKey], and Schema is its [protocol.RoomMetadata.Schema].
 	RoomRecord []byte
 	Schema     uint32
+	// AncestorRecords has the records of a copied child's ancestors, from the root, as far as they exist. Only part 0 has them.
+	AncestorRecords [][]byte
+	// SourceFailure is empty, or the reason why the source could not be migrated. The part then has nothing else.
+	SourceFailure string
 	// Entries have keys without the prefix of the copied object. The first is its record, and no part has any if it does not exist.
 	Entries []protocol.Entry
 	IsLast  bool

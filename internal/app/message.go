@@ -58,6 +58,11 @@ type MessageEvent struct {
 	ObsoleteReceipts []MessageRef
 }
 
+// IsSourceMigration reports whether Delivery is that of a [protocol.SourceMigration].
+func (e *MessageEvent) IsSourceMigration() bool {
+	return e.Delivery != nil && e.Delivery.SourceSchema != 0
+}
+
 // MessageFailure is a message with a final outcome other than [protocol.MessageHandled].
 type MessageFailure struct {
 	MessageRef

@@ -94,6 +94,8 @@ func (r *room) receiveCopy(input *app.MessageEvent, failureCount int) error {
 		}
 		r.writeReceipt(message, receipt{state: receiptRejected, reason: rejected.reason, copyRejection: rejected.rejection})
 		r.setMessageOutcome(protocol.MessageOutcome{Status: protocol.MessageRejected, Reason: rejected.reason, CopyRejection: rejected.rejection})
+	case errors.Is(err, errSourceStale):
+		r.setMessageOutcome(protocol.MessageOutcome{Status: protocol.MessageSourceStale})
 	case errors.Is(err, errCopyInterrupted):
 		r.setMessageOutcome(protocol.MessageOutcome{Status: protocol.MessageRetry})
 	case err != nil:
@@ -173,11 +175,9 @@ func (r *room) findCopyTarget(message *protocol.RoomMessage) (target copyTarget,
 // isRootInUse is false for a room that clients have only visited, because pruning can remove that at any time.
 func (r *room) isRootInUse() bool {
 	var root objectRecord
-	if !r.readRecord(rootPrefix+objectRecordInfix, &root) {
-		return false
-	}
+	hasRoot := r.readRecord(rootPrefix+objectRecordInfix, &root) // Without one, its keys are a staged copy.
 	return root.alarmTime != 0 || r.readMessageState().pendingCount > 0 ||
-		r.hasKeyInRange(rootPrefix+childNameInfix, getPrefixEnd(rootPrefix)) ||
+		hasRoot && r.hasKeyInRange(rootPrefix+childNameInfix, getPrefixEnd(rootPrefix)) ||
 		r.hasKeyInRange(socketPrefix, getPrefixEnd(socketPrefix)) || r.hasKeyInRange(taskPrefix, getPrefixEnd(taskPrefix))
 }
 
@@ -199,7 +199,7 @@ func (r *room) stagePart(message *protocol.RoomMessage, target *copyTarget, part
 		if hasState {
 			r.discardStagedCopy(&state)
 		}
-		state = r.beginStaging(message, target)
+		state = r.beginStaging(message, target, !hasState || state.isInPlace)
 	}
 	if !state.isFor(message) || state.nextIndex != part.Index || state.anchorID != target.getAnchorID() {
 		return errCopyInterrupted
@@ -218,40 +218,11 @@ func (r *room) stagePart(message *protocol.RoomMessage, target *copyTarget, part
 	return r.beginInstallation(message, &state, target)
 }
 
-// checkCopySource examines the first part.
-func (r *room) checkCopySource(message *protocol.RoomMessage, target *copyTarget, part *app.CopyPart) error {
-	request := message.Copy
-	address := protocol.FormatAddress(request.Source, request.SourcePath)
-	var sourceRoom roomRecord
-	if part.RoomRecord != nil {
-		if err := wire.Decode(part.RoomRecord, &sourceRoom); err != nil || sourceRoom.layoutVersion != layoutVersion {
-			return rejectCopy(protocol.CopyRejectedOther, "the source %q does not have layout version %d", address, layoutVersion)
-		}
-	}
-	if sourceRoom.isInstallingCopy {
-		return errCopyInterrupted
-	}
-	if len(part.Entries) == 0 || string(part.Entries[0].Key) != objectRecordInfix {
-		return rejectCopy(protocol.CopyNotFound, "the source %q does not exist", address)
-	}
-	var source objectRecord
-	r.decodeRecord(string(part.Entries[0].Value), &source)
-	switch {
-	case !request.IsRestore && source.id != request.SenderID:
-		return rejectCopy(protocol.CopyNotFound, "the source %q was deleted", address)
-	case request.IsRestore && source.typeName != target.anchor.record.typeName:
-		return rejectCopy(protocol.CopyRejectedOther, "the source %q has type %q, not %q", address, source.typeName, target.anchor.record.typeName)
-	case part.Schema > r.definition.Schema:
-		return rejectCopy(protocol.CopyRejectedOther, "the source %q has schema %d, and the target's host has %d", address, part.Schema, r.definition.Schema)
-	}
-	return nil
-}
-
-func (r *room) beginStaging(message *protocol.RoomMessage, target *copyTarget) copyState {
+func (r *room) beginStaging(message *protocol.RoomMessage, target *copyTarget, mayStageInPlace bool) copyState {
 	state := copyState{sender: message.Sender, messageID: message.ID, prefix: rootPrefix, anchorID: target.getAnchorID()}
 	if target.parent == nil {
 		_, hasRoot := r.cache.Get(rootPrefix + objectRecordInfix)
-		state.isInPlace = !hasRoot
+		state.isInPlace = mayStageInPlace && !hasRoot
 	} else {
 		encodedID := encodeChildID(r.allocateID())
 		if message.Copy.IsRestore {
@@ -346,11 +317,15 @@ func (r *room) checkCopyProgress() {
 	}
 }
 
-// discardCopyInPlace precedes the creation of the root. The copy then starts again, and finds whether the room is in use.
+// discardCopyInPlace precedes any use of the root's key range. The copy then starts again, and finds whether the room is in use.
+// An empty state remains until its timer, so that the next attempt stages behind the prefix even if the root is deleted again.
 func (r *room) discardCopyInPlace() {
 	var state copyState
 	if r.readRecord(copyStateKey, &state) && state.isInPlace {
 		r.discardStagedCopy(&state)
+		var empty copyState
+		r.setCopyTimer(&empty, r.turn.getUnixMilli()+stagingTimeout.Milliseconds())
+		r.writeRecord(copyStateKey, &empty)
 	}
 }
 

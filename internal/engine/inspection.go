@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -29,6 +30,9 @@ func (d *entryDecoder) DecodeEntry(entry protocol.Entry) (any, error) {
 		var record roomRecord
 		if err := wire.Decode(entry.Value, &record); err != nil || record.layoutVersion != layoutVersion {
 			return nil, fmt.Errorf("the room does not have layout version %d", layoutVersion)
+		}
+		if record.isInstallingCopy {
+			return nil, errors.New("the room is installing a copy, so its keys are incomplete; repeat the command")
 		}
 	case strings.HasPrefix(key, socketPrefix):
 		var record socketRecord

@@ -193,6 +193,8 @@ func (r *room) deletePendingMessage(state *messageState, message app.MessageRef)
 
 func (r *room) handleMessageEvent(event *app.Event) error {
 	switch input := event.Message; {
+	case input.IsSourceMigration():
+		return r.migrateCopySource(input.Delivery)
 	case input.Delivery != nil:
 		return r.receiveMessage(input)
 	case input.Failure != nil:
@@ -206,6 +208,8 @@ func (r *room) handleMessageEvent(event *app.Event) error {
 // consumeMessageEvent follows a handleMessageEvent that failed with cause. It runs no application code.
 func (r *room) consumeMessageEvent(event *app.Event, cause error) {
 	switch input := event.Message; {
+	case input.IsSourceMigration():
+		r.rejectSourceMigration(cause)
 	case isBlockedByMigration(event, cause): // Without a result, the event is repeated later.
 	case input.Delivery != nil:
 		r.recordHandlerFailure(input, cause)

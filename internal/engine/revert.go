@@ -61,6 +61,7 @@ func (r *room) runRevertTurn(event *app.Event, effects *app.Effects) {
 		if r.record.isInstallingCopy {
 			return errStorageFull
 		}
+		r.discardCopyInPlace() // Its children have no root, and its next attempt is on a host with the lower schema.
 		r.turn.revert.isActive = true
 		isFinished, err = r.revertNextObjects(event.Schema, &plan.RevertedPath)
 		r.deferCloseHandlers()

@@ -18,13 +18,16 @@ const (
 	copyWindowParts = 1
 	// copyTimeout ends a copy whose next part does not come, as from a paused store.
 	copyTimeout = 5 * time.Second
+	// refusedSourceDelay separates the requests to the hosts that may take a source.
+	refusedSourceDelay = 50 * time.Millisecond
 )
 
 // incomingCopy reads a snapshot of a copy's source from the leader of its shard, as the command export does,
-// and gives each part to a turn of the target. The source's host takes no part.
+// and gives each part to a turn of the target. The source's host takes part only if the source must be migrated first.
 //
 // Invariant: the delivery gets one reply, and a final one only after its turn has committed. Every failure is a retry,
-// which starts again with a new snapshot, so no state here has to survive a move or a crash.
+// which starts again with a new snapshot, so no state here has to survive a crash. A planned move waits for the copy, as
+// for a task, because a room that moves more often than a copy takes would otherwise never finish one.
 type incomingCopy struct {
 	room     *room
 	inbound  *inboundDelivery
@@ -32,22 +35,27 @@ type incomingCopy struct {
 	// link is nil until the leader is known, and after the last part.
 	link    *link.Link
 	request protocol.ExportRequest
-	// timeout runs while the copy waits for a store, as isReading says.
+	// timeout restarts with each request. isReading says that the copy waits for the source, and not for the target.
 	timeout          env.Timer
 	isReading        bool
 	uncommittedCount int
+	// sourceRoute leads to the source's host, and migrationAttempt is the last delivery on it.
+	sourceRoute      messageRoute
+	migrationAttempt uint64
+	// callbacks run once the copy has ended.
+	callbacks []func()
 }
 
 // startCopy follows the turn that has asked for the parts of inbound.
 func (r *room) startCopy(inbound *inboundDelivery) {
 	h, box := r.host, &r.messages.inbox
-	if box.copy != nil || h.messages.copyCount == maxHostCopies {
+	if box.copy != nil || h.messages.copyCount == maxHostCopies || r.isLeavingSoon() || h.store.IsShardOverdue(r.id) {
 		r.answerAfterTurn(inbound, protocol.MessageOutcome{Status: protocol.MessageRetry})
 		return
 	}
 	source := inbound.Message.Copy
 	c := &incomingCopy{room: r, inbound: inbound, selector: copysource.NewSelector(source.SourcePath), isReading: true}
-	c.timeout = h.loop.AfterFunc(copyTimeout, c.requestRetry)
+	c.timeout = h.loop.AfterFunc(copyTimeout, c.handleTimeout)
 	box.copy = c
 	h.messages.copyCount++
 	// The answer to this read shows the shard's leader.
@@ -80,7 +88,6 @@ func (c *incomingCopy) OnMessage(_ *link.Link, message protocol.Message) {
 		c.requestRetry()
 		return
 	}
-	c.timeout.Stop()
 	c.isReading = false
 	if len(reply.Parts) == 0 { // The source does not exist.
 		reply.Parts = make([]protocol.RoomPart, 1)
@@ -117,11 +124,60 @@ func (c *incomingCopy) queuePart(part *app.CopyPart) {
 				c.uncommittedCount--
 				c.requestNextPart()
 			})
+		case outcome.Status == protocol.MessageSourceStale:
+			c.closeLink()
+			c.isReading, c.sourceRoute = true, messageRoute{receiver: c.inbound.Message.Copy.Source}
+			c.timeout.Reset(copyTimeout)
+			c.requestSourceMigration()
 		default:
 			r.endCopy()
 			r.answerAfterTurn(c.inbound, outcome)
 		}
 	})
+}
+
+func (c *incomingCopy) requestSourceMigration() {
+	r, h, request := c.room, c.room.host, c.inbound.Message.Copy
+	if c.sourceRoute.peer = h.routeMessages(&c.sourceRoute); c.sourceRoute.peer == nil {
+		c.requestRetry()
+		return
+	}
+	delivery := &protocol.MessageDelivery{
+		Message: protocol.RoomMessage{Sender: r.id, Receiver: request.Source, ReceiverPath: request.SourcePath},
+		View:    h.agent.View().Version, SourceSchema: h.schemas[r.id.Type()],
+	}
+	c.sourceRoute.peer.sendDelivery(transmission{c, &delivery.Message}, delivery)
+	c.migrationAttempt = delivery.Attempt
+}
+
+func (c *incomingCopy) handleReply(peer *messagePeer, _ *protocol.RoomMessage, reply *protocol.MessageReply) {
+	if !c.isActive() {
+		return
+	}
+	c.room.host.updateRoute(&c.sourceRoute, peer, reply)
+	switch reply.Status {
+	case protocol.MessageRejected:
+		c.isReading = false
+		c.queuePart(&app.CopyPart{SourceFailure: reply.Reason, IsLast: true})
+		c.room.runTurns()
+	case protocol.MessageRefused: // The next attempt would ask the same host.
+		c.room.host.loop.AfterFunc(refusedSourceDelay, func() {
+			if c.isActive() {
+				c.requestSourceMigration()
+			}
+		})
+	default: // The next attempt finds the source migrated, or knows its owner.
+		c.requestRetry()
+	}
+}
+
+// handleTimeout lets the target's turns take any time, but frees the snapshot and the host's slot while its shard is blocked.
+func (c *incomingCopy) handleTimeout() {
+	if c.isReading || c.room.host.store.IsShardOverdue(c.room.id) {
+		c.requestRetry()
+	} else {
+		c.timeout.Reset(copyTimeout)
+	}
 }
 
 func (c *incomingCopy) requestRetry() {
@@ -145,5 +201,25 @@ func (r *room) endCopy() {
 		c.closeLink()
 		r.messages.inbox.copy = nil
 		r.host.messages.copyCount--
+		if peer := c.sourceRoute.peer; peer != nil {
+			delete(peer.transmissions, c.migrationAttempt) // A host of release 0.6.0 never replies.
+		}
+		r.host.loop.Defer(func() { // A batch's effects may not be complete yet.
+			for _, callback := range c.callbacks {
+				callback()
+			}
+			r.host.mover.endTaskWait(r)
+		})
+	}
+}
+
+func (r *room) hasIncomingCopy() bool { return r.messages != nil && r.messages.inbox.copy != nil }
+
+// callAfterCopy calls callback once the current incoming copy has ended, or at once if there is none.
+func (r *room) callAfterCopy(callback func()) {
+	if r.hasIncomingCopy() {
+		r.messages.inbox.copy.callbacks = append(r.messages.inbox.copy.callbacks, callback)
+	} else {
+		callback()
 	}
 }

@@ -25,8 +25,23 @@ type messageRouter struct {
 
 // transmission is a delivery that has no reply yet.
 type transmission struct {
-	channel *channel
+	sender  replyHandler
 	message *protocol.RoomMessage
+}
+
+// replyHandler is a channel, or an incomingCopy.
+type replyHandler interface {
+	// handleReply takes the reply of peer to a delivery of message.
+	handleReply(peer *messagePeer, message *protocol.RoomMessage, reply *protocol.MessageReply)
+}
+
+// messageRoute is the search for the host of receiver.
+type messageRoute struct {
+	receiver protocol.RoomID
+	// peer gets the deliveries. It is nil while the route must be chosen again.
+	peer *messagePeer
+	// excluded lists the hosts that have refused the receiver or were unreachable since the last handled message.
+	excluded []protocol.Incarnation
 }
 
 // messagePeer is a host to which this one delivers, which can be this one. It has a link of
@@ -43,8 +58,8 @@ type messagePeer struct {
 	isUsed bool
 }
 
-// routeMessages guesses the host of the channel's receiver as a gateway does. It returns nil if no host qualifies.
-func (h *Host) routeMessages(c *channel) *messagePeer {
+// routeMessages guesses the host of the route's receiver as a gateway does. It returns nil if no host qualifies.
+func (h *Host) routeMessages(c *messageRoute) *messagePeer {
 	view := h.agent.View()
 	hint, _ := h.messages.owners.findHint(c.receiver)
 	if local := h.roomsByID[c.receiver]; local != nil && local.phase == phaseServing {
@@ -75,7 +90,7 @@ func findHostOfType(view *membership.View, name string, excluded []protocol.Inca
 }
 
 // updateRoute learns from the reply of peer to a delivery of c.
-func (h *Host) updateRoute(c *channel, peer *messagePeer, reply *protocol.MessageReply) {
+func (h *Host) updateRoute(c *messageRoute, peer *messagePeer, reply *protocol.MessageReply) {
 	switch reply.Status {
 	case protocol.MessageHandled:
 		c.excluded = nil
@@ -131,16 +146,19 @@ func (m *messageRouter) closePeers(shouldClose func(*messagePeer) bool) {
 	}
 }
 
-// sendDelivery never calls the channel before it returns.
+// sendDelivery never calls the sender before it returns.
 func (p *messagePeer) sendDelivery(sent transmission, delivery *protocol.MessageDelivery) {
 	p.isUsed = true
 	p.lastAttempt++
 	delivery.Attempt = p.lastAttempt
 	p.transmissions[delivery.Attempt] = sent
-	if p.link != nil {
-		p.link.Send(delivery)
-	} else {
+	switch {
+	case p.link == nil:
 		p.host.loop.Defer(func() { p.host.receiveDelivery(delivery, p) })
+	case delivery.SourceSchema != 0:
+		p.link.Send(&protocol.SourceMigration{MessageDelivery: *delivery})
+	default:
+		p.link.Send(delivery)
 	}
 }
 
@@ -156,7 +174,7 @@ func (p *messagePeer) OnMessage(_ *link.Link, message protocol.Message) {
 	}
 	if sent, isFound := p.transmissions[reply.Attempt]; isFound {
 		delete(p.transmissions, reply.Attempt)
-		sent.channel.handleReply(p, sent.message, reply)
+		sent.sender.handleReply(p, sent.message, reply)
 	}
 }
 

@@ -16,12 +16,8 @@ var deliveryBackoff = flow.Backoff{Min: 5 * time.Millisecond, Max: 500 * time.Mi
 // channel delivers the messages of room to receiver.
 type channel struct {
 	messagechannel.Channel
-	room     *room
-	receiver protocol.RoomID
-	// peer gets the deliveries. It is nil while the route must be chosen again.
-	peer *messagePeer
-	// excluded lists the hosts that have refused the receiver or were unreachable since the last handled message.
-	excluded []protocol.Incarnation
+	messageRoute
+	room *room
 }
 
 func (m *roomMessages) countUnansweredMessages() (count int) {
@@ -47,7 +43,7 @@ func (r *room) addToChannels(messages []protocol.RoomMessage) {
 	for _, message := range messages {
 		c := m.channels[message.Receiver]
 		if c == nil {
-			c = &channel{room: r, receiver: message.Receiver}
+			c = &channel{room: r, messageRoute: messageRoute{receiver: message.Receiver}}
 			m.channels[message.Receiver] = c
 		}
 		c.AddMessage(&message)
@@ -65,7 +61,7 @@ func (c *channel) offerMessages() {
 		delete(r.messages.channels, c.receiver)
 		return
 	case c.peer == nil || c.peer.isClosed:
-		if c.peer = h.routeMessages(c); c.peer == nil {
+		if c.peer = h.routeMessages(&c.messageRoute); c.peer == nil {
 			if c.FailFirst(c.explainMissingRoute()) {
 				c.advanceState()
 			}
@@ -94,13 +90,12 @@ func (c *channel) explainMissingRoute() protocol.MessageOutcome {
 	return outcome
 }
 
-// handleReply takes the reply of peer to a delivery of message.
 func (c *channel) handleReply(peer *messagePeer, message *protocol.RoomMessage, reply *protocol.MessageReply) {
 	r := c.room
 	if r.phase != phaseServing {
 		return
 	}
-	r.host.updateRoute(c, peer, reply)
+	r.host.updateRoute(&c.messageRoute, peer, reply)
 	if c.HandleReply(message, reply.MessageOutcome) {
 		r.host.metrics.pendingMessages.Dec()
 		r.host.metrics.handledMessages.Inc()

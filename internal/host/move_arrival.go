@@ -64,6 +64,8 @@ func (s *sourceLink) OnMessage(l *link.Link, message protocol.Message) {
 		h.mirrors.DeliverSegment(l, message)
 	case *protocol.MessageDelivery:
 		h.receiveDelivery(message, l)
+	case *protocol.SourceMigration:
+		h.receiveDelivery(&message.MessageDelivery, l)
 	case *protocol.HandoffAbort:
 		if r := h.findIncoming(l, message.HandoffID); r != nil {
 			r.interruptIncoming()

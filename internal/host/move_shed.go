@@ -61,7 +61,7 @@ func (h *Host) listShedCandidates(resource protocol.Resource) (candidates []shed
 	for _, r := range rooms {
 		load := r.measureLoad(resource)
 		totalLoad += load
-		if load > 0 && r.phase == phaseServing && r.outgoing == nil && !r.hasTasks() {
+		if load > 0 && r.phase == phaseServing && r.outgoing == nil && !r.hasTasks() && !r.hasIncomingCopy() {
 			candidates = append(candidates, shedCandidate{r, load})
 		}
 	}

@@ -19,7 +19,7 @@ const (
 	interruptTasks
 )
 
-// taskWait holds the rooms that must leave, while their tasks finish. They serve normally, and may start more tasks.
+// taskWait holds the rooms that must leave, while their tasks or an incoming copy finish. They serve normally, and may start more tasks.
 //
 // Each is requested again when its last task ends, or when the wait does. One deadline covers all
 // rooms of a drain or a rollout, so rooms that keep starting tasks cannot prolong it.
@@ -61,7 +61,12 @@ func (r *room) hasTasks() bool { return r.activity != nil && r.activity.taskCoun
 
 // shouldAwaitTasks has no timeout for a room that need not leave, such as one that shedding has selected.
 func (r *room) shouldAwaitTasks() bool {
-	return r.hasTasks() && !r.isStoppedByReversion() && (!r.mustLeave() || r.host.loop.Now() < r.host.mover.taskWait.deadline)
+	return (r.hasTasks() || r.hasIncomingCopy()) && !r.isStoppedByReversion() && (!r.mustLeave() || r.host.loop.Now() < r.host.mover.taskWait.deadline)
+}
+
+// isLeavingSoon reports whether a copy that started now would delay a move. After the deadline, the room may have no target.
+func (r *room) isLeavingSoon() bool {
+	return r.outgoing != nil || r.mustLeave() && r.host.loop.Now() < r.host.mover.taskWait.deadline
 }
 
 // isAboutToMove is the [app.Event.IsAboutToMove] of the room's next turns.

@@ -19,7 +19,7 @@ func (h *Host) executeOrder(order *protocol.Order, reply func(body []byte, err e
 	case r == nil:
 		reply(nil, fmt.Errorf("host %s does not hold room %q", h.config.ID, order.Room))
 	case order.Kind == protocol.OrderMove:
-		r.moveToHost(order.Target, interruptTasks, func(err error) { reply(nil, err) })
+		r.callAfterCopy(func() { r.moveToHost(order.Target, interruptTasks, func(err error) { reply(nil, err) }) })
 	default:
 		reply(json.Marshal(r.buildDescription()))
 	}

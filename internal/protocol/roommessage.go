@@ -12,11 +12,13 @@ import (
 const (
 	TypeMessageDelivery MessageType = 112 + iota
 	TypeMessageReply
+	TypeSourceMigration
 )
 
 func init() {
 	registerMessage[MessageDelivery]()
 	registerMessage[MessageReply]()
+	registerMessage[SourceMigration]()
 }
 
 // MessageID orders the messages of one sending room. A restore, a deletion or a pruning can rewind
@@ -93,6 +95,8 @@ type MessageDelivery struct {
 	IsInDoubt bool
 	// View is that of the sender's host.
 	View ViewVersion
+	// SourceSchema is zero, except in a [SourceMigration], which encodes it.
+	SourceSchema uint32
 }
 
 func (*MessageDelivery) Type() MessageType { return TypeMessageDelivery }
@@ -130,6 +134,8 @@ const (
 	MessageCopying
 	// MessageCopied says that the receiver has committed a whole copy. Unlike MessageHandled, it is reported to the sending object.
 	MessageCopied
+	// MessageSourceStale asks the receiver's host for a [SourceMigration] of its copy. It never crosses a link.
+	MessageSourceStale
 )
 
 // IsFinal reports whether s ends the deliveries of a message.

@@ -3,7 +3,9 @@
 // The invariant is that its parts have nothing that belongs to the source room: no key of a socket, a session,
 // a task, a timer or a message, and none of its IDs. Each object's children are numbered from 1 instead.
 //
-// For example, the path is "notes". The selector reads the room's record, and then asks for the key with that name,
+// It follows a path as a handler does, through the record of each ancestor. Keys below an object without a record belong to no one.
+//
+// For example, the path is "notes". The selector reads the records of the room and the root, and then asks for the key with that name,
 // which has the ID 7. It asks for the prefix of child 7, returns the keys below that, and ends at the first other key.
 package copysource
 
@@ -22,6 +24,8 @@ type Selector struct {
 	// prefix is that of the deepest object of the path that has been found, and names has the rest of the path.
 	prefix []byte
 	names  []string
+	// hasRecord says that the record of that object has been read.
+	hasRecord bool
 	// nextPart has the fields that the next part shares with the previous one.
 	nextPart app.CopyPart
 
@@ -43,8 +47,11 @@ func NewSelector(path string) *Selector {
 
 // GetMinKey returns a key below which the later pages need no entry, once the first page has been read.
 func (s *Selector) GetMinKey() []byte {
-	if len(s.names) == 0 {
+	switch {
+	case len(s.names) == 0:
 		return s.prefix
+	case !s.hasRecord:
+		return slices.Concat(s.prefix, []byte(app.ObjectRecordInfix))
 	}
 	return slices.Concat(s.prefix, []byte(app.ChildNameInfix+s.names[0]))
 }
@@ -61,7 +68,7 @@ func (s *Selector) SelectPart(source *protocol.RoomPart) *app.CopyPart {
 		} else if bytes.Compare(entry.Key, minKey) < 0 {
 			continue
 		} else if len(s.names) > 0 && bytes.Equal(entry.Key, minKey) {
-			s.prefix, s.names = slices.Concat(s.prefix, []byte(app.DescendantInfix), entry.Value), s.names[1:]
+			s.followPath(&part, entry.Value)
 			minKey = s.GetMinKey()
 		} else if len(s.names) == 0 && bytes.HasPrefix(entry.Key, s.prefix) {
 			part.Entries = s.appendEntry(part.Entries, entry.Key[len(s.prefix):], entry.Value)
@@ -70,12 +77,22 @@ func (s *Selector) SelectPart(source *protocol.RoomPart) *app.CopyPart {
 			break
 		}
 	}
-	s.nextPart.RoomRecord = part.RoomRecord
 	if len(part.Entries) == 0 && !part.IsLast {
+		s.nextPart = part
 		return nil
 	}
-	s.nextPart.Index++
+	s.nextPart = app.CopyPart{Index: part.Index + 1, RoomRecord: part.RoomRecord}
 	return &part
+}
+
+// followPath takes the value at GetMinKey, which is an ancestor's record or the ID of its child.
+func (s *Selector) followPath(part *app.CopyPart, value []byte) {
+	if s.hasRecord {
+		s.prefix, s.names = slices.Concat(s.prefix, []byte(app.DescendantInfix), value), s.names[1:]
+	} else {
+		part.AncestorRecords = append(part.AncestorRecords, bytes.Clone(value))
+	}
+	s.hasRecord = !s.hasRecord
 }
 
 // appendEntry renumbers the children in key and value. It relies on the order of keys: names precede descendants.

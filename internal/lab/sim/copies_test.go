@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/controller/admin"
+	"github.com/mabrook-studio/roomd/internal/env/simenv"
 	"github.com/mabrook-studio/roomd/internal/lab/probe"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -103,4 +105,29 @@ func TestCopyHasOneResultWheneverAHostStops(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCopyFinishesAlthoughItsTargetIsOrderedToMoveWithoutPause(t *testing.T) {
+	t.Parallel()
+	c := startCopyCluster(t)
+	const source, target = "copyable/source", "copyable/target"
+	c.requestCopyState(source, new(probe.CopyCommand))
+	c.requestCopyState(target, nil)
+	c.world.Network.Latency = simenv.Latency{Min: 2 * time.Millisecond, Max: 2 * time.Millisecond}
+	moveCount := 0
+	var moveTarget func()
+	moveTarget = func() {
+		admin.Start(c.cluster.operator, admin.Move, admin.MoveRequest{Room: target}, time.Minute, func(_ admin.MoveResult, err error) {
+			if err == nil {
+				moveCount++
+			}
+			c.cluster.operator.Loop.AfterFunc(time.Millisecond, moveTarget)
+		})
+	}
+	moveTarget()
+	c.requestCopyState(target, &probe.CopyCommand{Address: source, IsRestore: true})
+	c.world.RunFor(3 * time.Second)
+	log := c.requestCopyState("copyable/"+probe.CopyLogID, nil).Log
+	require.Contains(t, log, probe.CopyRecord{Address: source, IsRestore: true, IsResult: true})
+	require.Greater(t, moveCount, 20)
 }

@@ -157,20 +157,6 @@ func (s *Store) executeRequest(request *protocol.StoreRequest) *protocol.StoreRe
 	return &protocol.StoreReply{ID: request.ID, Result: result}
 }
 
-// listCountedRooms ignores every other kind of export. It lists the rooms of all shards.
-func (s *Store) listCountedRooms(l *link.Link, request *protocol.ExportRequest) {
-	if request.Content != protocol.ExportCountedIDs {
-		return
-	}
-	reply := protocol.ExportReply{IsLast: true}
-	for id, room := range s.Rooms {
-		if id != protocol.SystemRoom && room.Header.Exists() && room.Header.Epoch.IsCounted() {
-			reply.Summaries = append(reply.Summaries, protocol.RoomSummary{Room: id})
-		}
-	}
-	l.Send(&reply)
-}
-
 func (s *Store) reportLeaders(l *link.Link, query *protocol.LeaderQuery) {
 	s.QueryCount++
 	leader := s.Leader
@@ -190,8 +176,6 @@ func (h linkHandler) OnMessage(l *link.Link, message protocol.Message) {
 	switch message := message.(type) {
 	case *protocol.StoreRequest:
 		h.endpoint.Loop().AfterFunc(h.Latency, func() { h.handleRequest(l, message) })
-	case *protocol.ExportRequest:
-		h.listCountedRooms(l, message)
 	case *protocol.LeaderQuery:
 		h.reportLeaders(l, message)
 	}
