@@ -276,7 +276,7 @@ func (s *socket) appendFrameEvent(event protocol.Event, accepted acceptance) {
 		s.frameCount++
 		retained.frameNumber = s.frameCount
 	}
-	if event.HasToken() || !s.tryRelayFrame(&event) {
+	if event.HasToken() || !s.tryRelayFrame(&event) && !s.isResentVolatile(&event) {
 		retained.Payload = bytes.Clone(event.Payload)
 		s.unsentFrameCount++
 		s.stream.appendWaitingEvent(retained)

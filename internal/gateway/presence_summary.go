@@ -37,6 +37,8 @@ type presenceSummary struct {
 	dueDepartures []protocol.SocketKey
 	// hasOwnValue says that the client's own socket has a value.
 	hasOwnValue bool
+	// volatileDigest identifies a volatile message that the client will resend although the room has handled it, or is zero.
+	volatileDigest uint64
 }
 
 // deliveredValue says that a client needs no value of one source up to rank. payloadHash is zero unless it has that value.
@@ -73,13 +75,16 @@ func (p *presenceSummary) VisitFields(c *wire.Codec) {
 		wire.Fixed64(c, &p.digest)
 		wire.List(c, &p.dueDepartures)
 	}
+	if c.HasMoreIf(p.volatileDigest != 0) {
+		wire.Fixed64(c, &p.volatileDigest)
+	}
 }
 
 func (p *presenceSummary) countListed() int { return len(p.values) + len(p.dueDepartures) }
 
-// encodeSummary returns nil for a client without presence.
+// encodeSummary returns nil for the summary that an empty payload stands for.
 func (p *presenceSummary) encodeSummary() []byte {
-	if p.countListed() == 0 && p.digest == 0 && !p.hasOwnValue {
+	if p.countListed() == 0 && p.digest == 0 && !p.hasOwnValue && p.volatileDigest == 0 {
 		return nil
 	}
 	return base64.RawURLEncoding.AppendEncode(nil, wire.Append(nil, p))

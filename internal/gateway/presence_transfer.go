@@ -139,6 +139,7 @@ func (s *socket) chargeArrival(table *presenceTable) {
 func (s *socket) adoptSummary(encoded []byte) {
 	arrived, summary := s.session.arrival, decodeSummary(encoded)
 	arrived.switchTime, arrived.hadOwnValue = s.stream.worker.loop.Now(), summary.hasOwnValue
+	s.session.volatileDigest, arrived.expectsResend = summary.volatileDigest, true
 	if safeguard.IsRemoved(safeguard.TransferPresence) {
 		summary = new(presenceSummary)
 	}

@@ -23,7 +23,9 @@ type session struct {
 	position       positionState
 	// positionStamp changes with the last position that was sent.
 	positionStamp uint32
-	arrival       *arrival // or nil
+	// volatileDigest identifies the last volatile message for the room, or is zero: see socket_volatile.go.
+	volatileDigest uint64
+	arrival        *arrival // or nil
 }
 
 func (s *session) forgetIDs() { s.id, s.fallbackID, s.isNew = "", "", false }

@@ -58,6 +58,8 @@ const (
 type arrival struct {
 	protocol.Rebind
 	arrivalPresence
+	// expectsResend says that the next volatile message for the room may be the one of session.volatileDigest.
+	expectsResend bool
 }
 
 // getArrival returns nil for a socket that has opened on this connection.
@@ -157,6 +159,7 @@ func (s *socket) queueLastMessage() {
 		s.queueClose(closePayloadLost)
 		return
 	}
+	summary.volatileDigest = s.getHandledVolatileDigest()
 	s.queueFrame(websocket.OpText, subprotocol.Message{Kind: subprotocol.KindEnd, Payload: summary.encodeSummary()}.Append(nil))
 	s.queueClose(closeTransferred)
 }
