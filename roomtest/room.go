@@ -18,6 +18,8 @@ package roomtest
 
 import (
 	"log/slog"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -244,6 +246,9 @@ func (r *Room) runTurn(event app.Event) *app.Effects {
 		r.storePresence(value)
 	}
 	for _, output := range effects.Outputs {
+		for _, departures := range app.TakeTagRemoval(&output, r.encodeScope) {
+			r.runEvent(departures)
+		}
 		if last := r.presence[output.Socket]; last != nil && output.Kind == protocol.OutputClearPresence {
 			delete(r.presence, output.Socket)
 			if departure, isNeeded := app.NewDeparture(&output, last); isNeeded {
@@ -283,6 +288,17 @@ func (r *Room) disturbRoom(event *app.Event) {
 	default:
 		r.beforeTurn(r)
 	}
+}
+
+// encodeScope implements the parameter of [app.TakeTagRemoval].
+func (r *Room) encodeScope(scope string) [][]byte {
+	var values []protocol.PresenceValue
+	for _, key := range slices.SortedFunc(maps.Keys(r.presence), protocol.SocketKey.Compare) {
+		if value := r.presence[key]; value.Scope == scope {
+			values = append(values, *value)
+		}
+	}
+	return app.EncodeDepartedValues(values)
 }
 
 func (r *Room) storePresence(value protocol.PresenceValue) {

@@ -54,7 +54,7 @@ func TestRelayedPresenceIsScopedAndFollowedByDeparture(t *testing.T) {
 	})
 }
 
-func TestDepartureDoesNotReachASocketThatHasLostTheTag(t *testing.T) {
+func TestSocketGetsItsDeparturesWhenItLosesTheTagAndNoLaterOne(t *testing.T) {
 	handler := newRecorder()
 	definition := handler.newType()
 	definition.Departure = func(roomd.Frame) (roomd.Frame, error) { return roomd.Text("left"), nil }
@@ -68,6 +68,7 @@ func TestDepartureDoesNotReachASocketThatHasLostTheTag(t *testing.T) {
 		sender.SendText("cursor 1")
 		require.Len(t, formerEditor.ListPresence(), 1)
 		formerEditor.SendText("remove the tag")
+		require.Equal(t, []string{"left"}, formerEditor.ReceiveText())
 		sender.Close(roomd.CloseNormal, "")
 		require.Equal(t, []string{"left"}, editor.ReceiveText())
 		require.Empty(t, formerEditor.Receive())

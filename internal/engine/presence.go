@@ -104,16 +104,21 @@ func (s *socketState) setRelay(encoded []byte) {
 }
 
 // clearPresence names the socket's object if the host is to follow the close with an [app.EventDeparture].
-// All roots have one prefix, so the name begins with the room's lastID. A root with a higher ID is a successor.
 func (s *socketState) clearPresence() {
 	if s.record.rebindCount != 0 { // This one only tells the connection's gateway where the socket's broadcasts end.
 		s.room.turn.emitOutput(protocol.Output{Kind: protocol.OutputClearPresence, Socket: s.address.SocketKey})
 	}
 	output := protocol.Output{Kind: protocol.OutputClearPresence, Socket: s.getOrigin().SocketKey}
 	if s.room.definition.hasDepartures {
-		output.Payload = []byte(encodeUint64(s.room.record.lastID) + s.record.objectPrefix)
+		output.Payload = []byte(s.room.nameDepartureObject(s.record.objectPrefix))
 	}
 	s.room.turn.emitOutput(output)
+}
+
+// nameDepartureObject returns an [app.Event.Object]. All roots have one prefix, so the name
+// begins with the room's lastID. A root with a higher ID is a successor.
+func (r *room) nameDepartureObject(prefix string) string {
+	return encodeUint64(r.record.lastID) + prefix
 }
 
 // handleDeparture does not load the object, so a failed migration does not delay it.
@@ -131,21 +136,30 @@ func (r *room) handleDeparture(event *app.Event) error {
 	if definition == nil {
 		return nil // Gateways request the departure again from each later owner.
 	}
-	var frame Frame
-	var err error
-	if last := event.Presence; definition.Departure != nil {
+	if event.Presence == nil {
+		r.sendDepartures(event, definition)
+		return nil
+	}
+	frame, err := deriveDeparture(definition, event.Presence)
+	if err == nil {
+		r.emitDeparture(event, frame)
+	}
+	return err
+}
+
+func deriveDeparture(definition *Type, last *protocol.PresenceValue) (frame Frame, err error) {
+	if definition.Departure != nil {
 		frame, err = definition.Departure(Frame{Data: copyBytes(last.Payload), Binary: last.Binary})
 	}
-	if err = cmp.Or(err, frame.validate("departure size", MaxPresenceSize)); err != nil {
-		return err
-	}
-	r.emitDeparture(event, frame)
-	return nil
+	return frame, cmp.Or(err, frame.validate("departure size", MaxPresenceSize))
 }
 
 // emitDeparture tells the gateways that event has run, and broadcasts frame unless it is empty.
 func (r *room) emitDeparture(event *app.Event, frame Frame) {
 	last := event.Presence
+	if last == nil { // No gateway awaits the departures of an [app.TagRemoval].
+		return
+	}
 	broadcast := protocol.Output{Kind: protocol.OutputBroadcast, Socket: last.Source, Binary: frame.Binary, Payload: copyBytes(frame.Data)}
 	if last.Scope != "" {
 		broadcast.Tags = []string{last.Scope}

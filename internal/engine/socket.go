@@ -135,9 +135,11 @@ func (s Socket) SetTags(tags ...string) error {
 		return err
 	}
 	s.state.unindexTags()
+	previous := s.state.record
 	s.state.record.setVisibleTags(tags)
 	s.state.saveRecord()
 	s.state.publishTags()
+	s.state.announceTagRemoval(&previous)
 	return s.state.room.turn.checkSize()
 }
 

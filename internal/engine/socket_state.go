@@ -56,6 +56,7 @@ type socketState struct {
 	// closeEvent is set for a closed socket that Migrate sees. It behaves like an open one whose
 	// client has left: its record can change, and its output is discarded.
 	closeEvent *closeEvent
+	tagChange  *tagChange // the last, or nil
 }
 
 func (r *room) newSocketState(address socketAddress, record socketRecord) *socketState {

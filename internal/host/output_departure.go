@@ -2,6 +2,7 @@ package host
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -23,6 +24,36 @@ func (r *room) clearPresence(output *protocol.Output) {
 	output.Payload = notice.EncodePayload()
 }
 
+// queueTagDepartures handles the last of outputs, which is an OutputSetTags of a batch. See [app.TagRemoval].
+// payloadsByScope lets the sockets that lose a tag in one batch share its values, until a value is cleared.
+func (r *room) queueTagDepartures(outputs []protocol.Output, payloadsByScope map[string][][]byte) {
+	encodeScope := func(scope string) [][]byte {
+		payloads, isEncoded := payloadsByScope[scope]
+		if !isEncoded {
+			payloads = app.EncodeDepartedValues(append(r.presence.ListScope(scope), r.listDepartingValues(scope, outputs)...))
+			payloadsByScope[scope] = payloads
+		}
+		return payloads
+	}
+	for _, event := range app.TakeTagRemoval(&outputs[len(outputs)-1], encodeScope) {
+		r.queueEvent(nil, event)
+	}
+}
+
+// listDepartingValues returns the values in scope whose first departure is queued, and is not among the outputs of the running batch.
+func (r *room) listDepartingValues(scope string, outputs []protocol.Output) (values []protocol.PresenceValue) {
+	for event := range r.activity.queue.IterateEvents() {
+		value := event.Presence
+		isDeparture := func(output protocol.Output) bool {
+			return output.Socket == value.GetSocket() && output.DecodeDepartureNotice().Stage == protocol.DepartureDone
+		}
+		if value != nil && value.Scope == scope && !event.IsReplacement && !slices.ContainsFunc(outputs, isDeparture) {
+			values = append(values, *value)
+		}
+	}
+	return values
+}
+
 // queueRequestedDepartures omits the requests that a queued event or an output after
 // outputAck answers, because all gateways of a room can request the same departure.
 func (s *stream) queueRequestedDepartures(requests []protocol.DepartureRequest, outputAck uint64) {
@@ -37,7 +68,7 @@ func (s *stream) queueRequestedDepartures(requests []protocol.DepartureRequest, 
 		}
 	}
 	for event := range r.ensureActivity().queue.IterateEvents() {
-		if event.Kind == app.EventDeparture {
+		if event.Kind == app.EventDeparture && event.Presence != nil {
 			recordAnswer(event.Presence.GetSocket(), event.Presence.GetRank())
 		}
 	}

@@ -23,12 +23,16 @@ func (r *room) recordPresence(effects *app.Effects) {
 			r.returnPresence(value)
 		}
 	}
+	payloadsByScope := map[string][][]byte{}
 	for index := range effects.Outputs {
 		switch output := &effects.Outputs[index]; output.Kind {
 		case protocol.OutputAccept:
 			a.presence.RecordOpen(output.Socket)
 		case protocol.OutputClearPresence:
 			r.clearPresence(output)
+			clear(payloadsByScope)
+		case protocol.OutputSetTags:
+			r.queueTagDepartures(effects.Outputs[:index+1], payloadsByScope)
 		}
 	}
 }

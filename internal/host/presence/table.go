@@ -12,6 +12,8 @@ import (
 // Table has the current value of each socket, by [protocol.PresenceValue.GetSocket]. The zero value is empty.
 type Table struct {
 	entries map[protocol.SocketKey]*entry
+	// scopeSizes counts the entries of each scope other than the empty one.
+	scopeSizes map[string]int
 	// Activity times the values' broadcasts.
 	Activity Activity
 }
@@ -38,8 +40,31 @@ func (t *Table) FindValue(socket protocol.SocketKey) *protocol.PresenceValue {
 // TakeValue clears the value of socket, and returns it or nil.
 func (t *Table) TakeValue(socket protocol.SocketKey) *protocol.PresenceValue {
 	value := t.FindValue(socket)
-	delete(t.entries, socket)
+	if value != nil {
+		delete(t.entries, socket)
+		t.addToScope(value.Scope, -1)
+	}
 	return value
+}
+
+func (t *Table) addToScope(scope string, count int) {
+	if scope == "" {
+		return
+	}
+	if t.scopeSizes == nil {
+		t.scopeSizes = make(map[string]int)
+	}
+	if t.scopeSizes[scope] += count; t.scopeSizes[scope] == 0 {
+		delete(t.scopeSizes, scope)
+	}
+}
+
+// ListScope returns the values of scope, which must not be empty. It takes constant time if there are none.
+func (t *Table) ListScope(scope string) []protocol.PresenceValue {
+	if t.scopeSizes[scope] == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(t.ListValues(nil), func(value protocol.PresenceValue) bool { return value.Scope != scope })
 }
 
 // storeValue returns nil if a newer value is known.
@@ -53,6 +78,10 @@ func (t *Table) storeValue(value protocol.PresenceValue) *entry {
 		t.entries[value.GetSocket()] = e
 	} else if e.GetRank() > value.GetRank() {
 		return nil
+	}
+	if e.Scope != value.Scope {
+		t.addToScope(e.Scope, -1)
+		t.addToScope(value.Scope, 1)
 	}
 	e.PresenceValue = value
 	return e
@@ -94,6 +123,6 @@ func (t *Table) ReplayOutput(output *protocol.Output) {
 		value.Payload = bytes.Clone(value.Payload)
 		t.storeValue(value)
 	case protocol.OutputClearPresence:
-		delete(t.entries, output.Socket)
+		t.TakeValue(output.Socket)
 	}
 }

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -105,4 +107,52 @@ func TestDepartureWaitsForAnOwnerWithTheTypeOfItsObject(t *testing.T) {
 	r.replaceOwner(t, "fourth", newCursorType("cursors", newCursorType("page")))
 	require.Equal(t, []string{"cursor 1", "left cursor 1"}, r.localViewer.messages)
 	require.Equal(t, []string{"cursor 1", "left cursor 1"}, r.remoteViewer.messages)
+}
+
+// editorHandler relays cursors among editors. Any other frame lists its sender's new tags.
+type editorHandler struct{ roomd.BaseHandler }
+
+func (editorHandler) OnOpen(_ roomd.Object, socket roomd.Socket, _ *roomd.Request) error {
+	return errors.Join(socket.SetTags("editor"), socket.RelayPresence(roomd.PresenceRelay{Match: roomd.FramePattern{"cursor"}, Tag: "editor"}))
+}
+
+func (editorHandler) OnFrame(_ roomd.Object, socket roomd.Socket, frame roomd.Frame) error {
+	for tag := range strings.FieldsSeq(string(frame.Data)) {
+		if err := socket.SetTags(tag); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func TestSocketThatLosesATagGetsTheDeparturesOfItsValues(t *testing.T) {
+	r, roomType := cursorRoom{countedRoom: startCountedRoom(t)}, newCursorType("editors")
+	roomType.New = func(roomd.Object) (roomd.Handler, error) { return editorHandler{}, nil }
+	r.startCustomHost(t, "first", roomType)
+	r.world.RunFor(time.Second)
+	sender, editor := r.dialTarget("/rooms/editors/a", ""), r.dialTarget("/rooms/editors/a", "")
+	r.gatewayIndex = 1
+	demoted := r.dialTarget("/rooms/editors/a", "")
+	for _, step := range []struct {
+		client *recordingClient
+		frame  string
+	}{
+		{sender, "cursor 1"},
+		{demoted, "cursor 0"},
+		{demoted, "viewer editor"},
+		{demoted, "viewer"},
+		{sender, "cursor 2"},
+		{demoted, "editor"},
+		{demoted, "viewer"},
+		{sender, "cursor 3"},
+		{demoted, "editor viewer"},
+	} {
+		r.world.RunFor(time.Second)
+		step.client.Send([]byte(step.frame), false)
+	}
+	r.world.RunFor(time.Second)
+	sender.Close(protocol.CloseNormal, "")
+	r.world.RunFor(time.Second)
+	require.Equal(t, []string{"cursor 1", "cursor 1", "left cursor 1", "cursor 2", "left cursor 2"}, demoted.messages)
+	require.Equal(t, []string{"cursor 1", "cursor 0", "cursor 2", "cursor 3", "left cursor 3"}, editor.messages)
 }
