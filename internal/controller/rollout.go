@@ -57,7 +57,11 @@ func (d *draft) checkRolloutAdmission(p *peer) string {
 
 // isAdmittedAsCanary decides [protocol.Member.IsCanary] for a joining node. A host keeps its
 // flag after its rollout has finished, so the flag does not apply to a build that is in service.
+// A finished schema is in service even if no regular host reads it, because its rooms can never return.
 func (d *draft) isAdmittedAsCanary(p *peer) bool {
+	if rollout := d.getRollout(); rollout.HasState(p.Build, protocol.RolloutFinished) && rollout.RaisesSchema {
+		return false
+	}
 	return p.IsCanary && len(filterByBuild(d.listHosts(false), p.Build)) == 0
 }
 
@@ -120,7 +124,9 @@ func (d *draft) checkSchemaChange(build string, raisesSchema bool) error {
 	case raisesSchema && d.Format < protocol.Format6:
 		return fmt.Errorf("build %s has a higher schema, which needs stored format %d, and the cluster has format %d; it rises %v after every node is upgraded",
 			build, protocol.Format6, d.Format, formatUpgradeDelay)
-	case raisesSchema || !previous.TracksRooms() || previous.State != protocol.RolloutAborted:
+	case !previous.TracksRooms() || previous.State != protocol.RolloutAborted:
+		return nil
+	case raisesSchema && previous.Build == build: // Another build may raise another type, or raise this one less.
 		return nil
 	}
 	if roomCount := d.cluster.countRoomsLeft(previous); roomCount == nil || *roomCount > 0 {

@@ -44,3 +44,32 @@ func TestHostWithALowerSchemaAbortsARolloutThatTracksNoRooms(t *testing.T) {
 	c.startBuild("older", "older", false, protocol.RoomType{Name: regular.Name, Schema: 1})
 	require.Contains(t, c.view.Rollout.AbortReason, "has joined with a lower schema")
 }
+
+func TestFinishedSchemaIsNeverReverted(t *testing.T) {
+	c := startCluster(t, 1, 2)
+	promoted := c.startBuild("canary-0", "new", true, revertibleBoard)
+	mustCall(c, admin.StartRollout, tenPercent)
+	mustCall(c, admin.FinishRollout, struct{}{})
+	promoted.Kill()
+	c.waitUntilRemoved(5*time.Second, "canary-0")
+
+	c.startBuild("canary-1", "newer", true, revertibleBoard)
+	require.False(t, c.view.MayRevert(c.view.FindByID("canary-1"), "board/a", revertibleBoard.Schema))
+	require.Nil(t, c.view.PlaceRoom("board/a", revertibleBoard.Schema))
+
+	c.startBuild("canary-2", "new", true, revertibleBoard)
+	require.False(t, c.view.FindByID("canary-2").IsCanary)
+}
+
+func TestOtherBuildWaitsForTheRoomsOfAnAbortedSchema(t *testing.T) {
+	c := startCluster(t, 1, 2)
+	c.startBuild("canary-0", "new", true, revertibleBoard)
+	mustCall(c, admin.StartRollout, tenPercent)
+	mustCall(c, admin.AbortRollout, struct{}{})
+	c.startBuild("canary-1", "other", true, revertibleBoard)
+	request := tenPercent
+	request.Build, request.IsRetry = "other", true
+	requireCallError(c, admin.StartRollout, request, "rooms may still have the schema of build new")
+	request.Build = "new"
+	mustCall(c, admin.StartRollout, request)
+}

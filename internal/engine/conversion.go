@@ -103,7 +103,11 @@ func (o *objectState) runStep(step Step) error {
 		return err
 	}
 	r.turn.migrationDepth++
-	defer func() { r.turn.migrationDepth-- }()
+	o.isConverting = true
+	defer func() {
+		r.turn.migrationDepth--
+		o.isConverting = false
+	}()
 	if r.turn.migrationPuts != nil {
 		r.deleteKey(o.prefix + objectRecordInfix) // Full storage accepts the new record as the replacement of a deleted key.
 	}
@@ -111,6 +115,7 @@ func (o *objectState) runStep(step Step) error {
 		defer r.beginRevertStep(step.ToSchema)()
 	} else {
 		r.turn.requiredSchema = r.definition.Schema
+		o.unloadChildrenBelow(step.ToSchema)
 	}
 	o.record.schema, o.record.conversion = step.ToSchema, conversion{}
 	o.saveRecord()
@@ -134,6 +139,15 @@ func (o *objectState) runStep(step Step) error {
 	}
 	o.saveRecord()
 	return checkLimit("cursor size", len(nextCursor), MaxCursorSize)
+}
+
+// unloadChildrenBelow unloads the children that a step of an earlier migration has loaded with its ToSchema.
+func (o *objectState) unloadChildrenBelow(schema uint32) {
+	for _, child := range o.children {
+		if child.record.schema < schema {
+			child.unloadSubtree()
+		}
+	}
 }
 
 func (o *objectState) callStepFunc(run StepFunc, step Step) (nextCursor string, err error) {

@@ -50,9 +50,26 @@ func findBlockedError(err error) *blockedError {
 	return blocked
 }
 
-// migrateSchema fails the turn unless the object has the current schema afterwards, or this is the turn of one of its steps.
-func (o *objectState) migrateSchema() error {
-	if o.record.hasSchema(o.room.definition.Schema) {
+// chooseSchema returns the schema with which the object is loaded. That is the build's, except below an object that
+// finishes an earlier build's migration. Its steps write to descendants as that build did, so those get the step's ToSchema.
+//
+// For example, a root's migration from 1 to 2 moves entries into children, and a build with schema 3 finishes it.
+// The children that it creates have schema 2, and are migrated to 3 when they are next used.
+func (o *objectState) chooseSchema() uint32 {
+	buildSchema := o.room.definition.Schema
+	if o.parent == nil || o.room.turn.revert.isActive {
+		return buildSchema
+	}
+	parentSchema := o.parent.record.schema
+	if o.record.schema < parentSchema && o.definition.Migrate != nil { // It can convert only to the build's schema.
+		return buildSchema
+	}
+	return min(max(o.record.schema, parentSchema), buildSchema)
+}
+
+// migrateSchema fails the turn unless the object has schema afterwards, or this is the turn of one of its steps.
+func (o *objectState) migrateSchema(schema uint32) error {
+	if o.record.hasSchema(schema) {
 		return nil
 	}
 	if scope := &o.room.turn.revert; scope.isActive {
@@ -60,14 +77,14 @@ func (o *objectState) migrateSchema() error {
 		return nil
 	}
 	defer o.recordInlineDuration()
-	return o.room.callOrFailTurn(o.runMigration, func(cause error) error {
+	return o.room.callOrFailTurn(func() error { return o.runMigration(schema) }, func(cause error) error {
 		return fmt.Errorf("roomd: migrate object %q: %w", o.path, cause)
 	})
 }
 
 // runMigration runs one step in the object's own turn, and all steps within another migration, which cannot pause.
-func (o *objectState) runMigration() error {
-	t, schema := &o.room.turn, o.room.definition.Schema
+func (o *objectState) runMigration(schema uint32) error {
+	t := &o.room.turn
 	if o.record.schema > schema {
 		return fmt.Errorf("stored schema %d is above the type's Schema %d", o.record.schema, schema)
 	}
@@ -85,13 +102,16 @@ func (o *objectState) runMigration() error {
 	}
 }
 
-// assignSchema gives a new record the current schema, which a host needs once the turn has committed.
+// assignSchema gives a new record the schema of its parent, or the build's. A host needs the latter once the turn has committed.
 func (r *room) assignSchema(record *objectRecord) {
 	if r.turn.revert.isActive {
 		record.schema = r.turn.revert.schema
 		return
 	}
 	record.schema = r.definition.Schema
+	if parent := r.objects[record.parentPrefix]; parent != nil {
+		record.schema = parent.record.schema
+	}
 	r.turn.requiredSchema = r.definition.Schema
 }
 

@@ -22,6 +22,8 @@ type objectState struct {
 	handler        Handler
 	instanceSize   int
 	isConstructing bool
+	// isConverting says that a step of the object's migration or revert is running.
+	isConverting bool
 	// timerCount counts the instance's pending timers.
 	timerCount int
 	// failedTask is the result that OnTaskResult is handling, if it has an error and its task has not been started again.
@@ -135,7 +137,7 @@ func (r *room) loadObject(prefix string) (*objectState, error) {
 		object.parent.attachChild(object)
 	}
 	r.objects[prefix] = object
-	if err := object.migrateSchema(); err != nil {
+	if err := object.migrateSchema(object.chooseSchema()); err != nil {
 		return nil, err
 	}
 	return object, nil
@@ -157,6 +159,11 @@ func (o *objectState) ensureHandler() error {
 	}
 	if o.isConstructing {
 		return fmt.Errorf("roomd: instance of object %q is needed by its own New function", o.path)
+	}
+	if !o.isConverting { // The instance's code needs the build's schema, which chooseSchema may not have chosen.
+		if err := o.migrateSchema(o.room.definition.Schema); err != nil {
+			return err
+		}
 	}
 	return o.room.callAndTrackMissingType(func() error {
 		return o.room.callOrFailTurn(o.constructHandler, func(cause error) error {

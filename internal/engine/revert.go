@@ -106,7 +106,14 @@ func (r *room) revertObject(prefix string, schema uint32) (isReverted bool, err 
 	if err != nil {
 		return false, err
 	}
-	err = r.callOrFailTurn(func() error { return object.runStep(record.planStep(schema)) }, func(cause error) error {
+	// An ancestor whose migration was interrupted returns to the schema from which that began, and expects its descendants to.
+	targetSchema := schema
+	for ancestor := object.parent; ancestor != nil; ancestor = ancestor.parent {
+		if conversion := &ancestor.record.conversion; conversion.isUnfinished() {
+			targetSchema = min(targetSchema, conversion.lowerSchema)
+		}
+	}
+	err = r.callOrFailTurn(func() error { return object.runStep(record.planStep(targetSchema)) }, func(cause error) error {
 		return fmt.Errorf("object %q: %w", object.path, cause)
 	})
 	return object.record.schema <= schema, err

@@ -39,9 +39,10 @@ func (v *View) GetRegularSchema(room protocol.RoomID) uint32 { return v.schemas.
 // GetRegularSchemas is like GetRegularSchema, for each room type. The result is immutable.
 func (v *View) GetRegularSchemas() map[string]uint32 { return v.schemas.regular }
 
-// NeedsCanary reports whether regular hosts run the type of room, and none of them reads schema.
+// NeedsCanary reports whether an unfinished rollout has raised a schema, regular hosts run the type of room, and none of them reads schema.
+// After a finish or a rolling restart, the application may have written what no revert can convert, so the room waits for a regular host.
 func (v *View) NeedsCanary(room protocol.RoomID, schema uint32) bool {
-	if schema == 0 {
+	if schema == 0 || !v.Rollout.TracksRooms() {
 		return false
 	}
 	regularSchema, isKnown := v.schemas.regular[room.Type()]
