@@ -9,6 +9,7 @@
 //	}
 //
 // The marker runs the test in a child process, where it returns false, so the test may use any fixture, and may panic.
+// It accepts any further failure of that test. If the bug shows in one figure, use a [Range], which keeps the other checks.
 package knownissue
 
 import (

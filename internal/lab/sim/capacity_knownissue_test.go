@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -15,39 +14,30 @@ import (
 func TestZoneHealOverSlowerHostInterfacesClosesNoOtherSocket(t *testing.T) {
 	t.Parallel()
 	skipLargeScenario(t)
-	if knownissue.ExpectFailure(t, `closes in the other zones`) {
-		return
-	}
-	checkZoneHeal(t, 1_750_000)
+	checkZoneHeal(t, 1_750_000, countRange{Min: 1, Max: 9000}, countRange{Max: 8500})
 }
 
 func TestGatewayMachineWithThreeTenthsOfItsPacketRateKeepsItsSockets(t *testing.T) {
 	t.Parallel()
 	skipLargeScenario(t)
-	if knownissue.ExpectIntermittentFailure(t, `closes: [1-9]`) {
-		return
-	}
-	checkLimitedPacketRate(t, 30)
+	// Half of the first eight seeds close no socket.
+	checkLimitedPacketRate(t, 30, knownCloses{count: countRange{Max: 3500}, reasons: []string{"handoff timeout", "overload"}, lateRoomCount: countRange{Max: 200}})
 }
 
 // No room has spectators, so only transfers can reduce the gateway's output.
 func TestGatewayWithOnlySmallRoomsAndAThirdOfItsBandwidthKeepsItsSockets(t *testing.T) {
 	t.Parallel()
 	skipLargeScenario(t)
-	if knownissue.ExpectFailure(t, `1013:\{\d+ `) {
-		return
-	}
 	const class = `{rooms: 300, sockets: 4, edit_rate: 800, edit_size: 1KiB, subprotocol_share: 0.5}`
-	slowGatewayScenario{busyClass: class, inject: limitBandwidth(30), duration: 12 * time.Second}.runAndCheckSmallRooms(t)
+	known := knownCloses{count: countRange{Min: 1, Max: 1800}, reasons: []string{"handoff timeout", "overload"}}
+	known.lateRoomCount.Max = 110
+	slowGatewayScenario{busyClass: class, inject: limitBandwidth(30), duration: 12 * time.Second, knownCloses: known}.runAndCheckSmallRooms(t)
 }
 
 // A host machine sends about 310 kB/s before the deploy, which restarts a host every 400 ms.
 func TestDeployOverSlowHostInterfacesClosesNoSocket(t *testing.T) {
 	t.Parallel()
 	skipLargeScenario(t)
-	if knownissue.ExpectFailure(t, `1013:\{\d+ handoff timeout`) {
-		return
-	}
 	const loadDuration = 8 * time.Second
 	c := startFleet(t)
 	generator := c.startFleetLoad(t, loadDuration)
@@ -60,5 +50,5 @@ func TestDeployOverSlowHostInterfacesClosesNoSocket(t *testing.T) {
 	// The generator's final read of all rooms at once is no part of the scenario.
 	c.limitInterfaces(protocol.RoleHost, 1<<30)
 	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsDone))
-	require.Empty(t, generator.GetResult().Closes)
+	knownCloses{count: countRange{Min: 1, Max: 2300}, reasons: []string{"handoff timeout", "overload"}}.checkResult(t, generator.GetResult())
 }

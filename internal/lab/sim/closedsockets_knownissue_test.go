@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -19,7 +18,7 @@ const (
 )
 
 // requireOpenSocketsAfterFault injects a fault one second into a load of class. It returns the evicted nodes.
-func requireOpenSocketsAfterFault(t *testing.T, class string, injectFault func(*countedCluster)) []protocol.NodeID {
+func requireOpenSocketsAfterFault(t *testing.T, class string, known knownCloses, injectFault func(*countedCluster)) []protocol.NodeID {
 	c := startCountedCluster(t, shape{storeCount: 3, shardCount: 6, hostCount: 4, gatewayCount: 3, hasNoDiskFaults: true})
 	c.world.Network.Tap = nil
 	generator := c.startLoad("", "{duration: 8s, classes: [{subprotocol_share: 0.5, "+class+"}]}")
@@ -29,8 +28,7 @@ func requireOpenSocketsAfterFault(t *testing.T, class string, injectFault func(*
 	before := c.cluster.status.Nodes
 	injectFault(c)
 	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsDone))
-	require.Empty(t, generator.GetResult().Closes)
-	require.NoError(t, generator.GetResult().Report.Err())
+	known.checkResult(t, generator.GetResult())
 	return c.listEvictedNodes(before)
 }
 
@@ -41,11 +39,9 @@ func (c *countedCluster) limitPathBandwidth(first, second string, bytesPerSecond
 
 func TestLargeReplyWithAnEditBehindItsQuerySurvivesTheLossOfItsHost(t *testing.T) {
 	t.Parallel()
-	if knownissue.ExpectFailure(t, `1013:\{\d+ lost output`) {
-		return
-	}
 	const class = "rooms: 20, sockets: 2, edit_rate: 60, edit_size: 100, state_size: 300KiB, children: [a], child_share: 1, gets_per_edit: 1"
-	requireOpenSocketsAfterFault(t, class, func(c *countedCluster) {
+	known := knownCloses{count: countRange{Min: 1, Max: 8}, reasons: []string{"lost output"}}
+	requireOpenSocketsAfterFault(t, class, known, func(c *countedCluster) {
 		c.world.Network.SetBandwidth("host-1", getInterfaceBandwidth(1<<20))
 		c.world.RunFor(time.Second)
 		c.cluster.findMachine("host-1").killProcess()
@@ -54,10 +50,8 @@ func TestLargeReplyWithAnEditBehindItsQuerySurvivesTheLossOfItsHost(t *testing.T
 
 func TestOneSlowPathClosesNoSocket(t *testing.T) {
 	t.Parallel()
-	if knownissue.ExpectFailure(t, `1013:\{\d+ handoff timeout`) {
-		return
-	}
-	requireOpenSocketsAfterFault(t, heavyEditClass, func(c *countedCluster) { c.limitPathBandwidth("gateway-1", "host-1", 25<<10) })
+	known := knownCloses{count: countRange{Min: 1, Max: 35}, reasons: []string{"handoff timeout"}}
+	requireOpenSocketsAfterFault(t, heavyEditClass, known, func(c *countedCluster) { c.limitPathBandwidth("gateway-1", "host-1", 25<<10) })
 }
 
 func TestHostThatFailsDuringAnOverloadClosesNoSocket(t *testing.T) {
@@ -71,10 +65,11 @@ func TestHostThatFailsDuringAnOverloadClosesNoSocket(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if injectFault != nil && knownissue.ExpectFailure(t, `1013:\{\d+ handoff timeout`) {
-				return
+			var known knownCloses
+			if injectFault != nil {
+				known = knownCloses{count: countRange{Min: 1, Max: 80}, reasons: []string{"handoff timeout"}}
 			}
-			requireOpenSocketsAfterFault(t, lightEditClass, func(c *countedCluster) {
+			requireOpenSocketsAfterFault(t, lightEditClass, known, func(c *countedCluster) {
 				c.world.Network.Latency = simenv.Latency{Min: 90 * time.Millisecond, Max: 100 * time.Millisecond}
 				require.True(t, c.world.RunUntil(3*time.Second, func() bool { return c.cluster.status.IsOverloaded }))
 				if injectFault != nil {
@@ -88,29 +83,25 @@ func TestHostThatFailsDuringAnOverloadClosesNoSocket(t *testing.T) {
 // A path of one byte per second accepts connections and delivers nothing, like a proxy that holds its bytes.
 func TestHostThatAProxyCutsFromTheControllersIsNotEvicted(t *testing.T) {
 	t.Parallel()
-	if knownissue.ExpectFailure(t, `evicted nodes`) {
-		return
-	}
-	require.Empty(t, requireOpenSocketsAfterFault(t, lightEditClass, func(c *countedCluster) {
+	evictedNodes := requireOpenSocketsAfterFault(t, lightEditClass, knownCloses{}, func(c *countedCluster) {
 		for _, controller := range c.cluster.listMachines(protocol.RoleController) {
 			c.limitPathBandwidth(controller.name, "host-1", 1)
 		}
-	}), "evicted nodes")
+	})
+	countRange{Min: 1, Max: 1}.CheckValue(t, "evicted nodes", len(evictedNodes))
 }
 
 // The first pauses extend the heartbeat timeouts of both hosts. The second host fails just before it gets the rooms of the first.
 func TestTwoFailuresOfRecentlyPausedHostsCloseNoSocket(t *testing.T) {
 	t.Parallel()
-	if knownissue.ExpectIntermittentFailure(t, `1013:\{\d+ handoff timeout`) {
-		return
-	}
 	for delay := 990 * time.Millisecond; delay <= 1010*time.Millisecond; delay += 5 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) { checkTwoFailures(t, delay) })
 	}
 }
 
 func checkTwoFailures(t *testing.T, secondFailureDelay time.Duration) {
-	requireOpenSocketsAfterFault(t, lightEditClass, func(c *countedCluster) {
+	known := knownCloses{count: countRange{Min: 0, Max: 30}, reasons: []string{"handoff timeout"}}
+	requireOpenSocketsAfterFault(t, lightEditClass, known, func(c *countedCluster) {
 		first, second := c.cluster.findMachine("host-1").process, c.cluster.findMachine("host-2").process
 		for range 2 {
 			first.Pause()
@@ -130,9 +121,7 @@ func checkTwoFailures(t *testing.T, secondFailureDelay time.Duration) {
 func TestFloodOfCostlyEditsClosesNoSocket(t *testing.T) {
 	t.Parallel()
 	skipLargeScenario(t)
-	if knownissue.ExpectFailure(t, `1013:\{\d+ overload`) {
-		return
-	}
 	const class = "rooms: 1, sockets: 200, edit_rate: 4000, edit_size: 128, cpu: {edit: 5ms}"
-	requireOpenSocketsAfterFault(t, class, func(*countedCluster) {})
+	known := knownCloses{count: countRange{Min: 1, Max: 200}, reasons: []string{"overload"}}
+	requireOpenSocketsAfterFault(t, class, known, func(*countedCluster) {})
 }

@@ -67,9 +67,11 @@ func (c loadedCluster) countWork(name string) int {
 	return int(node.RoomCount) + node.LeaderCount
 }
 
-func (c loadedCluster) requireNoClose(t *testing.T) {
+func (c loadedCluster) requireNoClose(t *testing.T) { c.checkCloseCount(t, countRange{}) }
+
+func (c loadedCluster) checkCloseCount(t *testing.T, expected countRange) {
 	progress := c.generator.GetProgress()
-	require.Zero(t, progress.CloseCount)
+	expected.CheckValue(t, "closes", int(progress.CloseCount))
 	require.Zero(t, progress.ViolatedRoomCount)
 }
 

@@ -98,14 +98,10 @@ func TestSlowJoinsLeaveCapacityForEdits(t *testing.T) {
 func TestSlowJoinsLeaveCapacityForEditsInOneRunBesideOneSlowHost(t *testing.T) {
 	t.Parallel()
 	longtest.SkipUnlessEnabled(t)
-	const failure = "the p99 of edits"
-	if knownissue.ExpectIntermittentFailure(t, failure) {
-		return
-	}
 	_, edits := runSlowJoinBurst(t, *FirstSeed, func(c *countedCluster) {
 		c.limitWriteRate(c.cluster.listMachines(protocol.RoleHost)[0], 350)
 	})
-	assert.Less(t, edits.GetQuantile(0.99), 250*time.Millisecond, failure)
+	knownissue.Range[time.Duration]{Max: 400 * time.Millisecond}.CheckValue(t, "the p99 of edits, whose goal is 250 ms", edits.GetQuantile(0.99))
 }
 
 // Each of three gateways gets 3,000 joins, and one of them serves a third as many per second as the others.

@@ -50,13 +50,37 @@ func TestSaturatedHostMachineIsEvictedInTimeDuringAMassJoin(t *testing.T) {
 	for _, writesPerSecond := range []int{100, 200, 280} {
 		t.Run(fmt.Sprint(writesPerSecond), func(t *testing.T) {
 			t.Parallel()
-			checkSaturationInMassJoin(t, writesPerSecond)
+			assert.Contains(t, runSaturationInMassJoin(t, *FirstSeed, writesPerSecond, false), protocol.NodeID("host-0"))
 		})
 	}
 }
 
-func checkSaturationInMassJoin(t *testing.T, writesPerSecond int) {
-	c := startCountedCluster(t, shape{storeCount: 3, shardCount: 12, hostCount: 12, hostMachineCount: 6, gatewayCount: 6, hasNoDiskFaults: true})
+func TestBriefSaturationInAMassJoinEvictsNobody(t *testing.T) {
+	t.Parallel()
+	longtest.SkipUnlessEnabled(t)
+	for run := range uint64(2) {
+		t.Run(fmt.Sprint(run), func(t *testing.T) {
+			t.Parallel()
+			assert.Empty(t, runSaturationInMassJoin(t, *FirstSeed+run, 250, true))
+		})
+	}
+}
+
+// The machine is so close to its need that an eviction is neither necessary nor wrong.
+func TestMildSaturationInAMassJoinClosesNoSocket(t *testing.T) {
+	t.Parallel()
+	longtest.SkipUnlessEnabled(t)
+	for run := range uint64(2) {
+		t.Run(fmt.Sprint(run), func(t *testing.T) {
+			t.Parallel()
+			runSaturationInMassJoin(t, *FirstSeed+run, 300, false)
+		})
+	}
+}
+
+// runSaturationInMassJoin limits the machine of host-0, requires that no socket closes, and returns the evicted nodes.
+func runSaturationInMassJoin(t *testing.T, seed uint64, writesPerSecond int, isBrief bool) []protocol.NodeID {
+	c := startSeededCluster(t, shape{storeCount: 3, shardCount: 12, hostCount: 12, hostMachineCount: 6, gatewayCount: 6, hasNoDiskFaults: true}, seed)
 	c.world.Network.Tap = nil
 	c.applyFleetLatencies()
 	steady := c.startLoad("steady", "{duration: 12s, classes: [{rooms: 600, sockets: 2, edit_rate: 200, edit_size: 128}]}")
@@ -66,9 +90,13 @@ func checkSaturationInMassJoin(t *testing.T, writesPerSecond int) {
 	c.startSteadyJoins(11 * time.Second)
 	c.world.RunFor(7 * time.Second)
 	c.limitWriteRate(host, writesPerSecond)
+	if isBrief {
+		c.world.RunFor(800 * time.Millisecond)
+		c.limitWriteRate(host, 20*writesPerSecond)
+	}
 	require.True(t, c.world.RunUntil(recoveryTimeout, steady.IsDone))
 	result := steady.GetResult()
 	assert.NoError(t, result.Report.Err())
 	assert.Empty(t, result.Closes)
-	assert.Contains(t, c.listEvictedNodes(before), protocol.NodeID(host.name))
+	return c.listEvictedNodes(before)
 }

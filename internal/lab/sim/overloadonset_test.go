@@ -14,9 +14,6 @@ import (
 // to a host has a window, and the minimums of all nine queue together. See journal/overload-windows.md.
 func TestSteadyRoomsAtTheStartOfAnOverloadOfNineLinks(t *testing.T) {
 	t.Parallel()
-	if knownissue.ExpectFailure(t, "the p99 of steady rooms") {
-		return
-	}
 	c := startCountedCluster(t, shape{storeCount: 1, shardCount: 1, hostCount: 3, gatewayCount: 3, hasNoDiskFaults: true})
 	c.world.Network.Tap = nil
 	generator := c.startLoad("", `{warmup: 0s, duration: 4s, classes: [
@@ -28,5 +25,6 @@ func TestSteadyRoomsAtTheStartOfAnOverloadOfNineLinks(t *testing.T) {
 	require.True(t, c.world.RunUntil(2*time.Minute, generator.IsDone))
 	result := generator.GetResult()
 	require.NoError(t, result.Report.Err())
-	require.Less(t, result.Classes[1].Deliveries.GetQuantile(0.99), 250*time.Millisecond, "the p99 of steady rooms")
+	const goal = 250 * time.Millisecond
+	knownissue.Range[time.Duration]{Min: goal, Max: 500 * time.Millisecond}.CheckValue(t, "the p99 of steady rooms", result.Classes[1].Deliveries.GetQuantile(0.99))
 }

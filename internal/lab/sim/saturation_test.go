@@ -82,11 +82,11 @@ func TestSaturatedHostMachineIsReplacedWithoutAClose(t *testing.T) {
 // A gateway's sockets cannot move, so it must save packets on presence and on its busy room.
 func TestGatewayMachineWithTwoFifthsOfItsPacketRateKeepsItsSockets(t *testing.T) {
 	t.Parallel()
-	checkLimitedPacketRate(t, 40)
+	checkLimitedPacketRate(t, 40, knownCloses{})
 }
 
 // checkLimitedPacketRate gives one gateway machine percent of the packet rate that it needs.
-func checkLimitedPacketRate(t *testing.T, percent int) {
+func checkLimitedPacketRate(t *testing.T, percent int, known knownCloses) {
 	const definition = `
 duration: 16s
 classes:
@@ -111,8 +111,7 @@ classes:
 	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsDone))
 	result := generator.GetResult()
 	t.Logf("closes: %d; slowest edit: %v", generator.GetProgress().CloseCount, result.Edits.GetQuantile(1))
-	require.NoError(t, result.Report.Err())
-	assert.Empty(t, result.Closes)
+	known.checkResult(t, result)
 }
 
 // Each room of a drain has only the handoff deadline for its transfer, although the store's heartbeats keep it the leader.

@@ -273,7 +273,54 @@ func TestAbortRevertsHibernatedRooms(t *testing.T) {
 // Together, the reverts take the stores' network several times the handoff deadline.
 func TestAbortOfManyRoomsClosesNoSocketWhileTheStoresAreSaturated(t *testing.T) {
 	t.Parallel()
-	c := startSchemaCluster(t, *FirstSeed)
+	c := abortOnSaturatedStores(t, *FirstSeed, 5*time.Second)
+	c.editEachRoomOnce()
+	c.verifyReturn()
+}
+
+// See docs/known-issues.md: the reverts and their moves are not paced.
+func TestAbortBesideEditsOnSaturatedStoresClosesNoSocket(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		seed            uint64
+		delay           time.Duration
+		editRooms       func(*schemaCluster)
+		knownCloseCount countRange
+	}{
+		"1,000 edits in 1 s": {*FirstSeed, time.Second, func(c *schemaCluster) { c.runWithEdits(time.Second) }, countRange{Max: 20}},
+		"200 edits in 4 s":   {*FirstSeed + 1, 5 * time.Second, (*schemaCluster).editEachRoomOnce, countRange{Max: 10}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := abortOnSaturatedStores(t, test.seed, test.delay)
+			test.editRooms(c)
+			c.waitForRoomsLeft(0)
+			roomCount := len(c.rooms)
+			c.rooms = slices.DeleteFunc(c.rooms, (*schemaRoom).waitForRepliesOrRetryableClose)
+			test.knownCloseCount.CheckValue(t, "closes", roomCount-len(c.rooms))
+			c.verifyReturn()
+		})
+	}
+}
+
+// waitForRepliesOrRetryableClose requires that the replies before a close are right.
+func (r *schemaRoom) waitForRepliesOrRetryableClose() (isClosed bool) {
+	r.cluster.waitFor(r.id+" has answered", func() bool { return len(r.client.messages) >= len(r.expectedReplies) || r.client.closeCode != 0 })
+	require.Equal(r.cluster.t, r.expectedReplies[:len(r.client.messages)], r.client.messages, r.id)
+	return r.client.closeCode == protocol.CloseTryAgainLater
+}
+
+// editEachRoomOnce is so slow that the edits alone do not saturate the stores.
+func (c *schemaCluster) editEachRoomOnce() {
+	for _, room := range c.rooms {
+		room.appendEntries(".", 1)
+		c.world.RunFor(20 * time.Millisecond)
+	}
+}
+
+// abortOnSaturatedStores migrates 200 rooms of 40 KB, and after delay limits the stores' bandwidth and aborts the rollout.
+func abortOnSaturatedStores(t *testing.T, seed uint64, delay time.Duration) *schemaCluster {
+	c := startSchemaCluster(t, seed)
 	c.stepDuration = 0
 	c.startRollout(100)
 	c.world.RunFor(time.Second)
@@ -282,16 +329,12 @@ func TestAbortOfManyRoomsClosesNoSocketWhileTheStoresAreSaturated(t *testing.T) 
 		room.entryCounts["."]++
 		room.sendCommand(".", "append . 1 40000")
 	}
-	c.world.RunFor(5 * time.Second)
+	c.world.RunFor(delay)
 	for _, m := range c.cluster.listMachines(protocol.RoleStore) {
 		c.world.Network.SetBandwidth(m.physicalName, getInterfaceBandwidth(2<<20))
 	}
 	c.abortRollout()
-	for _, room := range c.rooms { // The edits alone must not saturate the stores.
-		room.appendEntries(".", 1)
-		c.world.RunFor(20 * time.Millisecond)
-	}
-	c.verifyReturn()
+	return c
 }
 
 func TestAbortInterruptsAMigration(t *testing.T) {

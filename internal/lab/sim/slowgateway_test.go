@@ -32,6 +32,8 @@ type slowGatewayScenario struct {
 	// duration is that of the fault. A limit on the bandwidth ends after it, and any other fault lasts.
 	duration  time.Duration
 	hasDeploy bool
+	// knownCloses applies to the small rooms, and its lateRoomCount to the busy ones too.
+	knownCloses knownCloses
 }
 
 // runAndCheckSmallRooms requires that no promise is violated and that the small rooms keep their sockets. It returns the busy rooms' result.
@@ -65,12 +67,13 @@ func (s slowGatewayScenario) runAndCheckSmallRooms(t *testing.T) *loadgen.Result
 	t.Logf("small rooms: %d closes, p99 %v, slowest edit %v; busy rooms: %d closes, p99 %v, slowest edit %v",
 		small.GetProgress().CloseCount, smallResult.Edits.GetQuantile(0.99), smallResult.Edits.GetQuantile(1),
 		busy.GetProgress().CloseCount, busyResult.Edits.GetQuantile(0.99), busyResult.Edits.GetQuantile(1))
-	assert.NoError(t, smallResult.Report.Err())
-	assert.NoError(t, busyResult.Report.Err())
-	assert.Empty(t, smallResult.Closes)
-	assert.LessOrEqual(t, smallResult.Edits.GetQuantile(0.99), 1500*time.Millisecond)
-	// Four retransmissions of one segment take 3 s, so the slowest edit has no lower limit.
-	assert.Less(t, smallResult.Edits.GetQuantile(1), protocol.StallTimeout)
+	s.knownCloses.checkResult(t, smallResult)
+	s.knownCloses.checkReport(t, busyResult.Report)
+	if len(smallResult.Closes) == 0 { // The edits of a closed socket count as infinitely late.
+		assert.LessOrEqual(t, smallResult.Edits.GetQuantile(0.99), 1500*time.Millisecond)
+		// Four retransmissions of one segment take 3 s, so the slowest edit has no lower limit.
+		assert.Less(t, smallResult.Edits.GetQuantile(1), protocol.StallTimeout)
+	}
 	if !s.hasDeploy {
 		assert.Empty(t, c.listEvictedNodes(before))
 	}

@@ -7,27 +7,23 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 func TestTakeoverOfAZoneSharesPackets(t *testing.T) {
 	t.Parallel()
-	checkTakeoverPackets(t, 300)
+	checkTakeoverPackets(t, 300, countRange{})
 }
 
 // See journal/takeover-packets.md.
 func TestTakeoverOfAZoneWith250WritesPerSecondClosesNoSocket(t *testing.T) {
 	t.Parallel()
 	skipLargeScenario(t)
-	if knownissue.ExpectIntermittentFailure(t, `closes: [1-9]`) {
-		return
-	}
-	checkTakeoverPackets(t, 250)
+	checkTakeoverPackets(t, 250, countRange{Max: 10})
 }
 
 // As in a large fleet, each gateway has about 25 lost streams for each remaining host, and packets limit the hosts' machines.
-func checkTakeoverPackets(t *testing.T, writesPerSecond int) {
+func checkTakeoverPackets(t *testing.T, writesPerSecond int, knownCloseCount countRange) {
 	const definition = "{duration: 5s, classes: [{rooms: 12000, sockets: 4, edit_rate: 600, edit_size: 100, idle_share: 0.8}]}"
 	c := zonedCluster{cutZone: "zone-2"}
 	c.countedCluster = startCountedCluster(t, shape{
@@ -52,6 +48,5 @@ func checkTakeoverPackets(t *testing.T, writesPerSecond int) {
 	assert.Less(t, c.writeCounts["gateway to host: *protocol.Attach"], streamCount/10)
 	assert.Less(t, c.writeCounts["host to gateway: *protocol.Outputs"], streamCount*3/5) // That includes the edits.
 	assert.Less(t, c.writeCounts["host to store: *protocol.LeaderQuery"], streamCount/3)
-	t.Logf("closes: %d", c.generator.GetProgress().CloseCount)
-	c.requireNoClose(t)
+	c.checkCloseCount(t, knownCloseCount)
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -20,7 +19,7 @@ func (c *countedCluster) starveLoop(m *machine, iterationTime time.Duration) {
 func TestZoneCutBesideAStarvedStoreInServiceClosesNoSocket(t *testing.T) {
 	t.Parallel()
 	skipLargeScenario(t)
-	checkZoneCutBesideStore(t, func(c zonedCluster, store *machine) {
+	checkZoneCutBesideStore(t, countRange{}, func(c zonedCluster, store *machine) {
 		c.limitWriteRate(store, 600)
 		c.starveLoop(store, 120*time.Millisecond)
 	})
@@ -30,19 +29,15 @@ func TestZoneCutBesideAStarvedStoreInServiceClosesNoSocket(t *testing.T) {
 func TestZoneCutBesideAStoreWith450WritesPerSecondClosesNoSocket(t *testing.T) {
 	t.Parallel()
 	skipLargeScenario(t)
-	if knownissue.ExpectIntermittentFailure(t, `closes: [1-9]`) {
-		return
-	}
-	checkZoneCutBesideStore(t, func(c zonedCluster, store *machine) { c.limitWriteRate(store, 450) })
+	checkZoneCutBesideStore(t, countRange{Max: 400}, func(c zonedCluster, store *machine) { c.limitWriteRate(store, 450) })
 }
 
 // checkZoneCutBesideStore calls starve at the moment of the cut, so the controller has not degraded the store.
-func checkZoneCutBesideStore(t *testing.T, starve func(zonedCluster, *machine)) {
+func checkZoneCutBesideStore(t *testing.T, knownCloseCount countRange, starve func(zonedCluster, *machine)) {
 	c := startZonedLoad(t, *FirstSeed, "zone-2")
 	c.world.RunFor(time.Second + time.Duration(c.random.Int64N(int64(time.Second))))
 	starve(c, c.cluster.findMachine("store-7"))
 	c.cutZoneGradually(c.cutZone, 100*time.Millisecond)
 	c.world.RunFor(protocol.HandoffDeadline + time.Second)
-	t.Logf("closes: %d", c.generator.GetProgress().CloseCount)
-	c.requireNoClose(t)
+	c.checkCloseCount(t, knownCloseCount)
 }

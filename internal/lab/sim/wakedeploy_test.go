@@ -10,7 +10,6 @@ import (
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
 	"github.com/mabrook-studio/roomd/internal/lab/history"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/lab/loadgen"
 	"github.com/mabrook-studio/roomd/internal/lab/workload"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -31,18 +30,18 @@ func TestDrainDuringAMassWakeClosesNoSocket(t *testing.T) {
 		for _, drainOffset := range []time.Duration{-600 * millisecond, -300 * millisecond, 0, 500 * millisecond, 1500 * millisecond} {
 			t.Run(fmt.Sprint(name, "/", drainOffset), func(t *testing.T) {
 				t.Parallel()
+				var known knownCloses
 				// One host then has all the wakes. See journal/mass-wakes.md.
-				isWindowLimited := name == "larger, slower edits" && drainOffset == -600*millisecond
-				if isWindowLimited && knownissue.ExpectIntermittentFailure(t, `map\[1013:\{\d+ overload: the room stopped committing`) {
-					return
+				if name == "larger, slower edits" && drainOffset == -600*millisecond {
+					known = knownCloses{count: countRange{Min: 0, Max: 10}, reasons: []string{"overload: the room stopped committing"}}
 				}
-				runDrainDuringMassWake(t, class, drainOffset)
+				runDrainDuringMassWake(t, class, drainOffset, known)
 			})
 		}
 	}
 }
 
-func runDrainDuringMassWake(t *testing.T, class string, drainOffset time.Duration) {
+func runDrainDuringMassWake(t *testing.T, class string, drainOffset time.Duration, known knownCloses) {
 	const firstEditTime = 2 * time.Second
 	skipLargeScenario(t)
 	c := startCountedCluster(t, shape{storeCount: 1, shardCount: 1, hostCount: 2, gatewayCount: 1, idleTimeout: 100 * time.Millisecond, hasNoDiskFaults: true})
@@ -58,9 +57,7 @@ func runDrainDuringMassWake(t *testing.T, class string, drainOffset time.Duratio
 	c.cluster.findMachine("host-0").stopGracefully(func() { hasExited = true })
 	require.True(t, c.world.RunUntil(recoveryTimeout, generator.IsDone))
 	require.True(t, hasExited, "the drain must end within the load")
-	result := generator.GetResult()
-	require.NoError(t, result.Report.Err())
-	require.Empty(t, result.Closes)
+	known.checkResult(t, generator.GetResult())
 }
 
 // The drain ends before the first edit. The rooms that get one in the next 0.5 s need over 2 s to wake on the remaining host.

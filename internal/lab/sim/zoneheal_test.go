@@ -57,10 +57,10 @@ func (c *countedCluster) countHandshakes() *int {
 // when the zone heals, and their snapshots share those interfaces with all edits. A host machine has ten times its steady need.
 func TestZoneHealOverFiniteInterfacesClosesNoOtherSocket(t *testing.T) {
 	t.Parallel()
-	checkZoneHeal(t, 2_500_000)
+	checkZoneHeal(t, 2_500_000, countRange{}, countRange{})
 }
 
-func checkZoneHeal(t *testing.T, hostBytesPerSecond int) {
+func checkZoneHeal(t *testing.T, hostBytesPerSecond int, knownCloseCount, knownAbsentCount countRange) {
 	const definition = `{duration: 24s, classes: [{rooms: 1800, sockets: 5, edit_rate: 150, edit_size: 250, state_size: 10KiB}]}`
 	const cutZone, cutDuration, recoveryLimit = "zone-2", 10 * time.Second, 10 * time.Second
 	const generatorLoopCount, maxHandshakesPerGateway = 32, 70
@@ -94,7 +94,7 @@ func checkZoneHeal(t *testing.T, hostBytesPerSecond int) {
 		assert.False(t, node.Zone == cutZone && node.State == admin.NodeDegraded, "%s is still degraded", node.ID)
 	}
 	c.world.RunFor(recoveryLimit / 2)
-	assert.GreaterOrEqual(t, c.countSockets(), generator.GetProgress().SocketCount*999/1000)
+	knownAbsentCount.CheckValue(t, "sockets short of 99.9%", max(generator.GetProgress().SocketCount*999/1000-c.countSockets(), 0))
 
 	// The generator's final read of all rooms at once is no part of the scenario.
 	c.limitInterfaces(protocol.RoleHost, 1<<30)
@@ -104,7 +104,7 @@ func checkZoneHeal(t *testing.T, hostBytesPerSecond int) {
 	require.NoError(t, result.Report.Err())
 	total := result.SumIntervals(0, result.Duration)
 	t.Logf("deliveries outside the zone: p99 %v, slowest %v", total.UnaffectedDeliveries.GetQuantile(0.99), total.UnaffectedDeliveries.GetQuantile(1))
-	assert.Zero(t, total.UnaffectedCloseCount, "closes in the other zones")
+	knownCloseCount.CheckValue(t, "closes in the other zones", total.UnaffectedCloseCount)
 	assert.LessOrEqual(t, total.UnaffectedDeliveries.GetQuantile(1), protocol.StallTimeout)
 	takeovers := result.SumIntervals(0, cutDuration)
 	assert.LessOrEqual(t, takeovers.UnaffectedDeliveries.GetQuantile(1), protocol.HandoffDeadline)
