@@ -128,17 +128,28 @@ function openDocument() {
     if (hadFocus) newEditor.view.focus();
   }
 
+  async function replaceStaleCopy() {
+    const hasUnsavedEdits = (await localCopy.reload()) || tracker?.hasUnsavedEdits;
+    const unsavedText = hasUnsavedEdits ? editor.getText({ blockSeparator: "\n" }) : "";
+    showNotice(unsavedText ? `${REPLACED_NOTICE} Your copy had unsaved edits:` : REPLACED_NOTICE, unsavedText);
+    discardAndReopen();
+  }
+
+  async function mergeCopy() {
+    await localCopy.reload();
+    await postCopy(doc);
+    discardAndReopen();
+  }
+
   provider.on("closed", ({ code, reason }) => {
     if (code === CLOSE_STALE) {
-      const unsavedText = tracker?.hasUnsavedEdits ? editor.getText({ blockSeparator: "\n" }) : "";
-      showNotice(unsavedText ? `${REPLACED_NOTICE} Your copy had unsaved edits:` : REPLACED_NOTICE, unsavedText);
-      discardAndReopen();
+      void replaceStaleCopy();
       return;
     }
     editor.setEditable(false);
     showStatus(code === CLOSE_UNORDERED ? "Not connected" : `Closed: ${reason}`);
     if (code === CLOSE_UNORDERED) {
-      showNotice(UNORDERED_NOTICE, "", { "Discard the copy": discardAndReopen, "Merge the copy": () => postCopy(doc).then(discardAndReopen) });
+      showNotice(UNORDERED_NOTICE, "", { "Discard the copy": discardAndReopen, "Merge the copy": mergeCopy });
     }
   });
   return editor;

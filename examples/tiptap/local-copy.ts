@@ -1,5 +1,5 @@
 import { uuidv4 } from "lib0/random";
-import { IndexeddbPersistence } from "y-indexeddb";
+import { fetchUpdates, IndexeddbPersistence } from "y-indexeddb";
 import type * as Y from "yjs";
 
 /**
@@ -41,6 +41,16 @@ export class LocalCopy {
 
   markSaved(clientId: number) {
     localStorage.removeItem(this.#getUnsavedKey(clientId));
+  }
+
+  /** Adds to the document what other tabs have stored since it was loaded, and reports whether any tab has unconfirmed edits there. */
+  async reload() {
+    try {
+      await fetchUpdates(this.#persistence);
+    } catch {
+      return false; // The database is gone, as when another tab has loaded and discarded it.
+    }
+    return this.#listUnsavedClients().length > 0;
   }
 
   discard() {

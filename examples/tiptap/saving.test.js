@@ -351,6 +351,28 @@ test("a stale tab neither spoils nor discards the new copy of another tab", asyn
   for (const page of [local, remote, stale]) await waitForText(page, "new");
 });
 
+for (const closeCode of [4409, 4410]) {
+  test(`${closeCode} does not silently discard the unsaved edits of a tab that was opened and closed later`, async (t) => {
+    const context = await browser.newContext();
+    t.after(() => context.close());
+    const { document, room, local, remote, relay } = await openDocument(t, context);
+    const later = await openPage(t, { document }, { relay, context });
+    await waitForStatus(later, "Connected");
+    await relay.startOutage();
+    await appendText(later, " later");
+    await reloadPage(later); // The edits are in IndexedDB after this.
+    await later.close();
+    await cluster.runAdmin("delete", room);
+    relay.closeCode = closeCode === 4409 ? closeCode : 0;
+    relay.endOutage();
+    if (closeCode === 4410) return local.locator("#notices blockquote", { hasText: "two later" }).waitFor();
+    await local.getByText("Merge the copy").waitFor();
+    relay.closeCode = 0;
+    await local.getByText("Merge the copy").click();
+    await waitForText(remote, "one\ntwo later");
+  });
+}
+
 for (const [action, expected] of [["Merge the copy", "one\ntwo offline"], ["Discard the copy", ""]]) {
   test(`4409 keeps a local copy through a reload, until "${action}"`, async (t) => {
     const { room, local, remote, relay } = await openDocument(t);
