@@ -3,7 +3,6 @@ package roomtest
 import (
 	"bytes"
 	"net/http"
-	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 
@@ -89,10 +88,9 @@ func (g *gateway) deliverUnicast(client *Client, output *protocol.Output) {
 }
 
 func (g *gateway) deliverBroadcast(output *protocol.Output) {
-	isSelected := func(tag string) bool { return slices.Contains(output.Tags, tag) }
 	for id, client := range g.clients {
 		isExcluded := output.Socket == protocol.SocketKey{Gateway: g.incarnation, ID: id}
-		if client.isAccepted && !isExcluded && (len(output.Tags) == 0 || slices.ContainsFunc(client.tags, isSelected)) {
+		if client.isAccepted && !isExcluded && protocol.MatchesTags(client.tags, output.Tags) {
 			client.received = append(client.received, output)
 		}
 	}

@@ -130,6 +130,12 @@ func (s *socketState) publishTags() {
 	if slices.Contains(s.record.tags, app.SubjectLookupTag) {
 		scopedTags = s.listScopedTags(s.record.listVisibleTags())
 	}
+	if prefix := s.record.objectPrefix; prefix != rootPrefix && s.room.findTypeOptions(prefix).SpeaksHocuspocus {
+		// Its clients cannot parse what an ancestor sends to all sockets.
+		ancestorScopes := slices.DeleteFunc(s.listScopedTags(nil), func(tag string) bool { return tag == getScopedTag(prefix, "") })
+		isAncestorScope := func(tag string) bool { return slices.Contains(ancestorScopes, tag) }
+		scopedTags = append(slices.DeleteFunc(scopedTags, isAncestorScope), protocol.TaggedOnlyTag)
+	}
 	if slices.Contains(s.record.tags, protocol.DeferredFrameTag) {
 		scopedTags = append(scopedTags, protocol.DeferredFrameTag) // The gateway interprets this tag, and knows no scopes.
 	}

@@ -65,7 +65,7 @@ func (r *room) markSubjectTags(tags ...string) {
 		socket := r.findSocket(parseSocketKey(key))
 		record := &socket.record
 		isUnmarked := slices.Contains(record.listVisibleTags(), record.subject) && canEqualSubjectTag(record.subject)
-		if isUnmarked && r.hasSubjectTags(record.objectPrefix) {
+		if isUnmarked && r.findTypeOptions(record.objectPrefix).HasSubjectTags {
 			record.setVisibleTags(append(record.listVisibleTags(), app.SubjectLookupTag))
 			socket.saveRecord()
 			socket.publishTags()
@@ -73,13 +73,15 @@ func (r *room) markSubjectTags(tags ...string) {
 	}
 }
 
-// hasSubjectTags returns [TypeOptions.HasSubjectTags] of the object at prefix, without loading it.
-func (r *room) hasSubjectTags(prefix string) bool {
+// findTypeOptions returns those of the object at prefix, without loading it.
+func (r *room) findTypeOptions(prefix string) TypeOptions {
 	if prefix == rootPrefix {
-		return r.definition.HasSubjectTags
+		return r.definition.TypeOptions
 	}
 	var object objectRecord
 	r.readRecord(prefix+objectRecordInfix, &object)
-	definition := r.definition.childTypes[object.typeName]
-	return definition != nil && definition.HasSubjectTags
+	if definition := r.definition.childTypes[object.typeName]; definition != nil {
+		return definition.TypeOptions
+	}
+	return TypeOptions{}
 }

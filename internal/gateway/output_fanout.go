@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"math"
-	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/gateway/broadcastlog"
@@ -48,7 +47,7 @@ func (b *broadcast) isFor(s *socket) bool {
 	if b.replacedSeq != 0 && s.getArrival() != nil && s.getArrival().rebindSeq > b.replacedSeq {
 		return false
 	}
-	return len(b.tags) == 0 || slices.ContainsFunc(b.tags, func(tag string) bool { return slices.Contains(s.tags, tag) })
+	return protocol.MatchesTags(s.tags, b.tags)
 }
 
 // fanout is the part of a stream that delivers output to sockets.

@@ -381,7 +381,10 @@ func (v *PresenceValue) GetRank() uint64 { return uint64(v.RebindCount)<<version
 
 // IsVisibleTo reports whether a socket with tags receives v.
 func (v *PresenceValue) IsVisibleTo(tags []string) bool {
-	return v.Scope == "" || slices.Contains(tags, v.Scope)
+	if v.Scope == "" {
+		return MatchesTags(tags, nil)
+	}
+	return slices.Contains(tags, v.Scope)
 }
 
 // visitPresenceFlags encodes isBinary like a Bool if scope is empty and isRebound is false. It returns the visited isRebound.

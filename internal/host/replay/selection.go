@@ -1,8 +1,6 @@
 package replay
 
 import (
-	"slices"
-
 	"github.com/mabrook-studio/roomd/internal/host/outbox"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/subprotocol"
@@ -140,7 +138,7 @@ func (s *selection) addOutput(output *protocol.Output) Outcome {
 
 // matchesTags may use the current tags, because addOutput refuses a later change.
 func (s *selection) matchesTags(tags []string) bool {
-	return len(tags) == 0 || s.isDryRun || slices.ContainsFunc(tags, func(tag string) bool { return slices.Contains(s.tags, tag) })
+	return s.isDryRun || protocol.MatchesTags(s.tags, tags)
 }
 
 func (s *selection) addFrame(output *protocol.Output) Outcome {
