@@ -92,7 +92,7 @@ func (c *Client) isRepetition(payload []byte) bool {
 		return false
 	}
 	for _, other := range c.room.gateway.clients {
-		if value := c.room.presence[other.getKey()]; value != nil && c.relay.IsValueOf(value, author) {
+		if value := c.room.presence[other.getKey()]; other != c && value != nil && c.relay.IsValueOf(value, author) {
 			return true
 		}
 	}

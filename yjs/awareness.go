@@ -56,15 +56,16 @@ func (d *document) joinAwareness(object roomd.Object, joiner client) error {
 		if err != nil || c.phase == phaseOpen || slices.Contains(tags, bridgedTag) {
 			return err
 		}
-		if err := c.bridgeAwareness(tags); err != nil || !slices.ContainsFunc(tags, isClientTag) {
-			return err
-		}
-		return c.Send(roomd.Binary(c.prefix.EncodeType(message.QueryAwareness)))
+		return c.bridgeAwareness(tags, slices.ContainsFunc(tags, isClientTag))
 	})
 }
 
-func (c client) bridgeAwareness(tags []string) error {
-	return errors.Join(c.SetTags(append(tags, bridgedTag)...), c.RelayPresence(roomd.PresenceRelay{}))
+// bridgeAwareness asks c for its state if mayHaveRelayed, because its gateway relays until this turn has committed.
+func (c client) bridgeAwareness(tags []string, mayHaveRelayed bool) error {
+	if err := errors.Join(c.SetTags(append(tags, bridgedTag)...), c.RelayPresence(roomd.PresenceRelay{})); err != nil || !mayHaveRelayed {
+		return err
+	}
+	return c.Send(roomd.Binary(c.prefix.EncodeType(message.QueryAwareness)))
 }
 
 // receiveAwareness publishes the client's own state. y-websocket also repeats the states of others.
@@ -99,7 +100,7 @@ func (d *document) publishAwareness(object roomd.Object, c client, entry message
 	switch {
 	case err != nil || slices.Contains(tags, bridgedTag):
 	case len(c.prefix.EncodeAwareness(entry)) > roomd.MaxPresenceSize:
-		err = c.bridgeAwareness(tags)
+		err = c.bridgeAwareness(tags, c.phase == phaseSynced)
 	case c.isHocuspocus() && c.phase != phaseSynced:
 		return c.keepHandshakeAwareness(entry)
 	default:

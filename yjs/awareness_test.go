@@ -188,6 +188,18 @@ func TestQueuedAwarenessDoesNotReplaceANewerState(t *testing.T) {
 	}
 }
 
+// The gateway can have relayed a later state, which the room would lack for a client with another framing.
+func TestClientIsAskedForItsStateWhenALargeOneEndsItsRelay(t *testing.T) {
+	room := roomtest.New(t, documentType)
+	ada := syncProvider(t, room.Connect(), hocuspocus)
+	ada.Send(encodeAwarenessFrame(hocuspocus, 7, 1, `"small"`))
+	for clock, expectedCount := range []int{1, 0} {
+		ada.Send(encodeAwarenessFrame(hocuspocus, 7, uint64(2+clock), strings.Repeat("1", roomd.MaxPresenceSize)))
+		queries := slices.DeleteFunc(ada.handleMessages(), func(other message.Type) bool { return other != message.QueryAwareness })
+		assert.Len(t, queries, expectedCount)
+	}
+}
+
 // countFrameTurns returns a type like documentType that increments turnCount for each frame that reaches a document.
 func countFrameTurns(turnCount *int) *roomd.Type {
 	countingType := *documentType

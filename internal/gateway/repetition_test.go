@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,4 +27,18 @@ func TestFrameWithTheAuthorOfAPresenceValueIsDiscarded(t *testing.T) {
 	observer.sendText("edit")
 	c.RunFor(settleTime)
 	require.Equal(t, []string{"open", "open", "cursorA without presence", "cursorB own", "edit"}, a.describeEvents())
+}
+
+// The room answers an observer's first state with presence, which can precede the socket's new relay.
+func TestFrameWithTheAuthorOfItsOwnSocketsValueIsNoRepetition(t *testing.T) {
+	c := startCluster(t, Config{})
+	author := c.openSocket(testRoom)
+	a := c.host.getLastAttachment()
+	for index, relay := range []protocol.Relay{{Match: []string{"cursor"}}, {Repetition: []string{"cursor", ""}}} {
+		a.sendOutputs(protocol.Output{Kind: protocol.OutputSetRelay, Socket: a.getSocket(0), Payload: wire.Append(nil, &relay)})
+		c.RunFor(settleTime)
+		author.sendText(fmt.Sprint("cursorA ", index))
+		c.RunFor(settleTime)
+	}
+	require.Equal(t, []string{"open", "cursorA 1"}, a.describeEvents())
 }
