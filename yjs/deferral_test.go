@@ -77,3 +77,12 @@ func TestEditsBeforeTheTokenAreNotAcknowledged(t *testing.T) {
 		assert.Equal(t, []message.Type{message.UpdateStored}, connectProvider(t, room.Connect(), hocuspocus, author.content).handleMessages())
 	})
 }
+
+func TestDeferredEditDoesNotHinderTheEndOfItsSocket(t *testing.T) {
+	runWithDeferringProvider(t, func(t *testing.T, room *roomtest.Room, author *provider) {
+		author.sendUpdate(encodeInsertion(2, 0, "a"))
+		assert.Equal(t, http.StatusNoContent, room.SendRequest(roomd.Request{Method: http.MethodDelete}).Status)
+		assert.False(t, author.IsOpen())
+		assert.Equal(t, emptyUpdate, string(fetchDocument(room)))
+	})
+}
