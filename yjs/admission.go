@@ -97,11 +97,11 @@ func (d *document) continueAdmission(object roomd.Object, author client) (err er
 		return cmp.Or(err, d.scheduleStep(object), app.ErrContinueFrame)
 	case a.check == nil:
 		if a.check, err = d.store.BeginSpaceCheck(object.Storage(), a.received); err != nil {
-			return d.refuseAdmission(author, err)
+			return d.refuseAdmission(object, author, err)
 		}
 	}
 	if isAdmitted, err := a.check.RunStep(object); err != nil {
-		return d.refuseAdmission(author, err)
+		return d.refuseAdmission(object, author, err)
 	} else if !isAdmitted {
 		return app.ErrContinueFrame
 	}
@@ -112,10 +112,12 @@ func (d *document) continueAdmission(object roomd.Object, author client) (err er
 
 // refuseAdmission closes author without failing the turn. A check has written nothing, and a failed
 // turn would discard the instance, so that each retry of the provider would load the whole document for its handshake.
-func (d *document) refuseAdmission(author client, cause error) error {
+func (d *document) refuseAdmission(object roomd.Object, author client, cause error) error {
 	d.admission = nil
 	if refusal, isRefusal := errors.AsType[*roomd.CloseError](assignCloseCode(cause)); isRefusal {
-		return author.Close(refusal.Code, refusal.Reason)
+		// The check may have loaded the document, and made a sweep due.
+		scheduleError := runCleanupStep(object, func() error { return d.scheduleStep(object) })
+		return errors.Join(scheduleError, d.reportMemorySize(object), author.Close(refusal.Code, refusal.Reason))
 	}
 	return cause
 }

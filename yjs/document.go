@@ -172,7 +172,7 @@ func (d *document) appendChanges(object roomd.Object, author roomd.Socket, chang
 	if changes.IsEmpty() {
 		return nil
 	}
-	wasCompacting := d.store.IsCompactionDue()
+	wasCompacting := d.store.IsFreeingSpace()
 	if err := d.store.AppendAndCompact(object, changes); err != nil {
 		return err
 	}
@@ -181,14 +181,14 @@ func (d *document) appendChanges(object roomd.Object, author roomd.Socket, chang
 
 // appendWithoutCompaction leaves compaction to the alarm, because the caller may need the rest of this turn's size limit.
 func (d *document) appendWithoutCompaction(object roomd.Object, author roomd.Socket, changes update.Update) error {
-	wasCompacting := d.store.IsCompactionDue()
+	wasCompacting := d.store.IsFreeingSpace()
 	if err := d.store.AppendAdmitted(object, changes); err != nil {
 		return err
 	}
 	return d.finishAppend(object, author, changes, wasCompacting)
 }
 
-// finishAppend follows the storing of changes. wasCompacting says that compaction was due before that.
+// finishAppend follows the storing of changes. wasCompacting says that earlier deleted content was still being removed.
 func (d *document) finishAppend(object roomd.Object, author roomd.Socket, changes update.Update, wasCompacting bool) error {
 	d.store.ScheduleCheck(changes, object.Now())
 	if d.vector != nil {

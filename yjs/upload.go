@@ -17,13 +17,13 @@ type upload struct {
 	// received is the frame's update, and admitted is what the document stores of it.
 	received, admitted update.Update
 	counting           counting
-	// wasCompacting says that compaction was due before the upload.
+	// wasCompacting says that deleted content was still being removed before the upload.
 	wasCompacting bool
 }
 
 // beginUpload writes the first part of an admitted update.
 func (d *document) beginUpload(object roomd.Object, author client, received, admitted update.Update) error {
-	wasCompacting := d.store.IsCompactionDue()
+	wasCompacting := d.store.IsFreeingSpace()
 	begin := func() error { return d.store.BeginUpload(object, admitted) }
 	if err := docstore.WriteAdmitted(object, admitted, begin); err != nil {
 		return err

@@ -137,7 +137,7 @@ func (s *Store) mergeIntoBlock(object roomd.Object, changes *update.Update) (cos
 	blockChanges := changes.CutBefore(limit)
 	content := update.Merge(block.update, blockChanges)
 	if !s.keepDeleted && content.HasDeletedType() {
-		s.requestSweep()
+		s.recordDeletedType(object)
 	}
 	compacted := content.Compact(s.keepDeleted)
 	// The log records of both parts of the batch are already deleted.

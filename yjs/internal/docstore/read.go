@@ -30,8 +30,9 @@ type contentCache struct {
 }
 
 type mergeResult struct {
-	content    update.Document
-	needsSweep bool
+	content update.Document
+	// needsSweep says that storage has garbage which compaction does not remove, and hasOrphans that this includes orphans.
+	needsSweep, hasOrphans bool
 }
 
 // ErrNotReady says that Read has timed out. The Store remains valid, and continues the work for a later call.
@@ -63,7 +64,7 @@ func (c *contentCache) startMerge(keepDeleted bool) {
 		}
 		// Compaction removes garbage.Deleted, which is in the block of its deletion.
 		next, garbage := content.AddChanges(changes)
-		return mergeResult{content: next, needsSweep: len(garbage.Orphaned) > 0}
+		return mergeResult{content: next, needsSweep: len(garbage.Orphaned) > 0, hasOrphans: len(garbage.Orphaned) > 0}
 	})
 }
 
@@ -117,7 +118,7 @@ func (s *Store) ensureCache(storage roomd.Storage) error {
 	default:
 		s.cache.merge = background.Start(s.cache.loadedSize, func() mergeResult {
 			next, garbage := update.NewDocument(content)
-			return mergeResult{content: next, needsSweep: !garbage.IsEmpty()}
+			return mergeResult{content: next, needsSweep: !garbage.IsEmpty(), hasOrphans: len(garbage.Orphaned) > 0}
 		})
 	}
 	if _, isScheduled := s.GetSweepTime(); isScheduled {
@@ -154,7 +155,9 @@ func (s *Store) mergeCachedChanges(timeout time.Duration) (isCurrent bool) {
 		if !isDone {
 			return false
 		}
-		if c.content = result.content; result.needsSweep {
+		if c.content = result.content; result.hasOrphans {
+			s.requestSweepOfOrphans()
+		} else if result.needsSweep {
 			s.requestSweep()
 		}
 	}

@@ -106,7 +106,7 @@ func (s *Store) shrinkBlocks(object roomd.Object, u update.Update) error {
 			return nil
 		}
 		if content.HasDeletedType() {
-			s.requestSweep()
+			s.recordDeletedType(object)
 		}
 		if _, err := rewriteBlock(object.Storage(), block, compacted); err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/yjs/internal/background"
@@ -15,9 +16,11 @@ const (
 	blockLookupCost = 1 << 10
 	// maxCheckedLogSize bounds the log that a SpaceCheck reads.
 	maxCheckedLogSize = 2 * MaxAppendSize
+	// orphanStepTimeout is how long a step waits for a background job.
+	orphanStepTimeout = 250 * time.Millisecond
 )
 
-// ErrCompacting says that only the pending compaction can show whether the room has space for an update.
+// ErrCompacting says that only the pending compaction or sweep can show whether the room has space for an update.
 var ErrCompacting = errors.New("yjs: the room is full, and is still removing deleted content; try again")
 
 // SpaceCheck decides on an update for which [HasSpace] is false, by its net size: what the document lacks of it,
@@ -26,6 +29,9 @@ var ErrCompacting = errors.New("yjs: the room is full, and is still removing del
 // The invariant: a step reads about [background.MaxInlineSize], and only blocks that have IDs of the update or the log.
 // Refusing a keystroke therefore reads one block, however large the document is. A check writes nothing, and
 // the Store must not change between its steps.
+//
+// The exception is orphans, which can be in any block. Before a refusal, checkOrphans uses the cached document
+// if the update deletes a shared type, or if an earlier change has yet to be checked.
 type SpaceCheck struct {
 	store *Store
 	// log lacks the IDs up to the last block that checkDeletions has read.
@@ -40,6 +46,9 @@ type SpaceCheck struct {
 	missing []update.Update
 	netSize int
 	reserve float64
+	// deletesType says that a checked deletion is that of a shared type. measurement, unless nil, computes netSize with its orphans.
+	deletesType bool
+	measurement *background.Job[int]
 }
 
 // BeginSpaceCheck reads the log.
@@ -99,7 +108,7 @@ func (c *SpaceCheck) RunStep(object roomd.Object) (isAdmitted bool, err error) {
 			case c.store.IsUploading(): // The alarm deletes what it has written.
 				return false, ErrCompacting
 			default:
-				return false, refusal
+				return c.checkOrphans(object, refusal)
 			}
 		}
 		cost, err := checkBlock(object.Storage())
@@ -109,6 +118,43 @@ func (c *SpaceCheck) RunStep(object roomd.Object) (isAdmitted bool, err error) {
 		stepCost += cost + blockLookupCost
 	}
 	return false, nil
+}
+
+// checkOrphans is the last step of RunStep, for an update that does not fit without the space of orphans.
+func (c *SpaceCheck) checkOrphans(object roomd.Object, refusal error) (isAdmitted bool, err error) {
+	s := c.store
+	if _, hasWork := s.GetSweepTime(); s.keepDeleted || !hasWork && !c.deletesType {
+		return false, refusal
+	}
+	if !s.isSweepFreeingSpace() {
+		if _, err := s.Read(object.Storage(), orphanStepTimeout); errors.Is(err, ErrNotReady) {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
+	switch {
+	case s.isSweepFreeingSpace():
+		if s.sweep.hasOrphans && !s.sweep.needsSlot {
+			s.sweep.nextStartTime = time.Time{}
+		}
+		return false, ErrCompacting
+	case !c.deletesType:
+		return false, refusal
+	case c.measurement == nil:
+		content, changes := s.cache.content, c.GetAdmitted()
+		c.measurement = background.Start(s.cache.loadedSize, func() int {
+			next, _ := content.AddChanges(changes)
+			return next.EstimateSize() - content.EstimateSize()
+		})
+	}
+	netSize, isDone := c.measurement.Wait(orphanStepTimeout)
+	if !isDone {
+		return false, nil
+	}
+	c.netSize = min(c.netSize, netSize)
+	err = c.checkNetSize(object)
+	return err == nil, err
 }
 
 // GetAdmitted returns what to store of an admitted update.
@@ -147,6 +193,7 @@ func (c *SpaceCheck) checkDeletions(storage roomd.Storage) (cost int, err error)
 	stored := update.Merge(block.update, logged)
 	if deletions := c.uncheckedDeletions.CutBefore(limit).Subtract(stored); !deletions.IsEmpty() {
 		c.missing = append(c.missing, deletions)
+		c.deletesType = c.deletesType || update.Update{Runs: stored.Runs, Deletions: deletions.Deletions}.HasDeletedType()
 		c.netSize += c.measureGrowth(stored, deletions, !logged.IsEmpty())
 	}
 	return stored.EstimateSize(), nil

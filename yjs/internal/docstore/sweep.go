@@ -29,6 +29,8 @@ const checkDelay = 5 * time.Second
 type sweep struct {
 	isRequested   bool
 	nextStartTime time.Time
+	// hasOrphans says that the requested sweep frees the items of a deleted shared type.
+	hasOrphans bool
 	// checkTime, unless zero, is when the changes since the last check or sweep are checked.
 	checkTime time.Time
 	// isConflictFree says that a search left no conflict undecided, and that no map entry has arrived since.
@@ -48,6 +50,26 @@ type sweep struct {
 }
 
 func (s *Store) requestSweep() { s.sweep.isRequested = !s.keepDeleted }
+
+func (s *Store) requestSweepOfOrphans() {
+	s.requestSweep()
+	s.sweep.hasOrphans = s.sweep.isRequested
+}
+
+// recordDeletedType does not space the sweeps of a room that is about to need their result.
+func (s *Store) recordDeletedType(object roomd.Object) {
+	if s.requestSweepOfOrphans(); object.CheckRoomSpace(0, 2*insertionReserve) != nil {
+		s.sweep.nextStartTime = time.Time{}
+	}
+}
+
+// isSweepFreeingSpace reports whether a sweep is running, or is requested for orphans.
+func (s *Store) isSweepFreeingSpace() bool {
+	return s.sweep.hasOrphans || s.sweep.search != nil || !s.sweep.remaining.IsEmpty()
+}
+
+// IsFreeingSpace reports whether compaction or a sweep has yet to remove deleted content.
+func (s *Store) IsFreeingSpace() bool { return s.IsCompactionDue() || s.isSweepFreeingSpace() }
 
 // ResumeSweep replaces the work that the previous instance had due at dueTime with a sweep. dueTime is zero if it had none.
 func (s *Store) ResumeSweep(dueTime time.Time) {
