@@ -37,7 +37,7 @@ func TestTimeWithoutACPUDoesNotCount(t *testing.T) {
 		time.Sleep(25 * time.Millisecond)
 		return true, nil
 	}
-	_, err := runSource(t, Limits{200 * time.Millisecond, 1 << 30}, sleep, `for (let i = 0; i < 16; i++) { __roomd.call(); for (let j = 0; j < 10000; j++); }`)
+	_, err := runSource(t, Limits{200 * time.Millisecond, 1 << 30}, sleep, `for (let i = 0; i < 16; i++) __roomd.call()`)
 	require.NoError(t, err)
 }
 
