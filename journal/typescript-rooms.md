@@ -17,7 +17,7 @@ Storage reads are synchronous, so a turn that misses the cache is suspended in t
 The same step contains a bad script: a failed runtime is closed, and each of its rooms leaves at its next turn. A room waits up to 20 ms for a neighbor that computes, and 0.5 ms for one within a call to Go.
 If all runtimes are held, as in a mass wake, the pool grows, and closes the extra ones when their rooms have left. A cap would bring the deadlock back.
 
-**The cost** is that timers end with the instances, now also for a neighbor's reason. A correct room already expects that of moves.
+**The cost** was that timers ended for a neighbor's reason. A room with timers [now waits instead](script-timers.md).
 
 ## The engine's interface
 
@@ -25,12 +25,14 @@ If all runtimes are held, as in a mass wake, the pool grows, and closes the extr
 A script knows an object or a socket as a number that is never used again, so a handle that it keeps cannot reach another room of its runtime.
 
 **The time limit** first was a deadline on the clock. A host that is stopped for 2 s would then fail an innocent turn. Now at most 250 ms count between two checks.
-Calls to Go were first excused entirely, so a loop of reads could have outlasted the host's own timeout. Only those above 0.2 ms are.
+Calls to Go were first excused entirely, so a loop of reads could have outlasted the host's own timeout. Then only those above 0.2 ms were.
+The limit [now counts CPU time](bugs/script-time-limit-counts-the-wrong-time.md).
 
 ## Timers
 
 The public API has no volatile timer. A task per timer would delay every drain, and sharing the object's alarm needs a reserved key in the user's storage.
 A hidden child with its own alarm needs neither. It costs a commit per firing, and none for a timer that is cleared or postponed.
+That was [the wrong model](script-timers.md).
 
 tldraw delays its patches by 17 ms. A crash in that time would lose them while the socket stays open, so the example flushes them within the turn, and keeps chunks of large messages in storage.
 

@@ -27,3 +27,29 @@ func BenchmarkWhiteboardEdit(b *testing.B) {
 		})
 	}
 }
+
+func BenchmarkTurn(b *testing.B) {
+	for name, body := range map[string]string{
+		"postponed timer": `clearTimeout(this.timer); this.timer = setTimeout(() => {}, 1000);`,
+		"fired timer":     `setTimeout((root) => root.broadcast(frame));`,
+		"long":            `for (let index = 0; index < 1e6; index++) this.sum = index + frame.length;`,
+		"construction":    `room.abort();`,
+	} {
+		b.Run(name, func(b *testing.B) {
+			client := roomtest.New(b, loadClass(b, `onFrame(room, socket, frame) {`+body+`}`)).Connect()
+			for b.Loop() {
+				client.SendText("frame")
+				client.Receive()
+			}
+		})
+	}
+}
+
+func BenchmarkNewRuntime(b *testing.B) {
+	p, _ := loadProgram(b, `export default { room: class {} };`, Options{})
+	for b.Loop() {
+		r, err := p.newRuntime()
+		require.NoError(b, err)
+		r.Close()
+	}
+}

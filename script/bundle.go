@@ -18,9 +18,12 @@ import (
 const (
 	// serverPackage is a part of each runtime, so a script needs no copy of it, and cannot have a stale one.
 	serverPackage = "@roomd/server"
-	// These name the two programs in stack traces.
-	preludeName = "roomd:prelude"
+	// These name the modules in stack traces and imports.
+	preludeName = serverPackage
 	bundleName  = "roomd:bundle"
+	loaderName  = "roomd:loader"
+	// loaderSource runs the bundle.
+	loaderSource = `import * as exports from "` + bundleName + `"; ` + quickjs.GlobalName + `.registerModule(exports);`
 )
 
 // Bundle compiles the TypeScript or JavaScript file at path, with all that it imports, into
@@ -61,7 +64,7 @@ func newBuildOptions(path string) (api.BuildOptions, error) {
 	}
 	return api.BuildOptions{
 		EntryPoints: []string{path}, AbsWorkingDir: filepath.Dir(path), Outfile: "bundle.js",
-		Bundle: true, Format: api.FormatCommonJS, Target: api.ES2023, Platform: api.PlatformNeutral,
+		Bundle: true, Format: api.FormatESModule, Target: api.ES2023, Platform: api.PlatformBrowser,
 		MainFields: []string{"browser", "module", "main"}, Conditions: []string{"worker", "browser", "module"},
 		External: []string{serverPackage}, Define: map[string]string{"process.env.NODE_ENV": `"production"`},
 		Sourcemap: api.SourceMapInline, SourcesContent: api.SourcesContentExclude, LogLevel: api.LogLevelSilent,
@@ -83,7 +86,10 @@ func getOutput(result *api.BuildResult) (string, error) {
 
 // wrapModule keeps the code's lines and columns, except that it adds a line before them.
 func wrapModule(code string) string {
-	return fmt.Sprintf("%s.loadModule(function (module, exports, require) { \"use strict\";\n%s\n});", quickjs.GlobalName, code)
+	if rest, hasHashbang := strings.CutPrefix(code, "#!"); hasHashbang {
+		code = "//" + rest
+	}
+	return fmt.Sprintf("const require = %s.requireModule;\n%s", quickjs.GlobalName, code)
 }
 
 //go:embed prelude/*.ts prelude/globals/*.ts server/src/*.ts
@@ -103,9 +109,9 @@ var bundlePrelude = sync.OnceValues(func() (string, error) {
 		})
 	}
 	result := api.Build(api.BuildOptions{
-		EntryPoints: []string{"prelude/dispatch"}, Bundle: true, Format: api.FormatIIFE, Target: api.ES2023,
-		Banner: map[string]string{"js": `"use strict";`}, LogLevel: api.LogLevelSilent,
-		Plugins: []api.Plugin{{Name: namespace, Setup: loadEmbeddedFiles}},
+		EntryPoints: []string{"prelude/dispatch"}, Bundle: true, Format: api.FormatESModule, Target: api.ES2023,
+		LogLevel: api.LogLevelSilent,
+		Plugins:  []api.Plugin{{Name: namespace, Setup: loadEmbeddedFiles}},
 	})
 	return getOutput(&result)
 })

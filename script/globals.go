@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -13,6 +12,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/nlnwa/whatwg-url/url"
+	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/encoding/unicode"
 
 	"github.com/mabrook-studio/roomd/script/internal/quickjs"
 )
@@ -34,18 +35,20 @@ func (r *runtime) listGlobalFunctions() map[string]quickjs.Function {
 		"readClock":  func(args) (any, error) { return float64(quickjs.ReadClock()) / float64(time.Millisecond), nil },
 		"encodeText": func(a args) (any, error) { return a.GetBytes(0), nil },
 		"decodeText": func(a args) (any, error) {
-			data := a.GetBytes(0)
-			if utf8.Valid(data) {
+			if data := a.GetBytes(0); utf8.Valid(data) {
 				return quickjs.Text(data), nil
-			} else if a.GetBool(1) {
-				return nil, errors.New("the data is not valid UTF-8")
 			}
-			return string([]rune(string(data))), nil
+			text, err := unicode.UTF8.NewDecoder().Bytes(a.GetBytes(0))
+			return quickjs.Text(text), err
 		},
-		"encodeBase64": func(a args) (any, error) { return base64.StdEncoding.EncodeToString(a.GetBytes(0)), nil },
-		"decodeBase64": func(a args) (any, error) {
-			return base64.RawStdEncoding.DecodeString(strings.TrimRight(strings.Join(strings.Fields(a.GetString(0)), ""), "="))
+		"decodeValidText": func(a args) (text any, _ error) {
+			if data := a.GetBytes(0); utf8.Valid(data) {
+				text = quickjs.Text(data)
+			}
+			return text, nil
 		},
+		"encodeBase64": encodeBase64,
+		"decodeBase64": decodeBase64,
 		"getRandomBytes": func(a args) (any, error) {
 			size := a.GetInt(0)
 			if size < 0 || size > maxRandomSize {
@@ -57,6 +60,30 @@ func (r *runtime) listGlobalFunctions() map[string]quickjs.Function {
 		},
 		"parseURL": parseURL,
 	}
+}
+
+// encodeBase64 implements btoa, whose text has one character per byte. The result is nil for any other text.
+func encodeBase64(a args) (text any, _ error) {
+	if data, err := charmap.ISO8859_1.NewEncoder().Bytes(a.GetBytes(0)); err == nil {
+		text = base64.StdEncoding.EncodeToString(data)
+	}
+	return text, nil
+}
+
+var whiteSpaceRemover = strings.NewReplacer("\t", "", "\n", "", "\f", "", "\r", "", " ", "")
+
+// decodeBase64 implements atob. The result is nil for invalid text.
+func decodeBase64(a args) (any, error) {
+	text, encoding := whiteSpaceRemover.Replace(a.GetString(0)), base64.RawStdEncoding
+	if len(text)%4 == 0 {
+		encoding = base64.StdEncoding
+	}
+	data, err := encoding.DecodeString(text)
+	if err != nil {
+		return nil, nil //nolint:nilnil,nilerr // The prelude throws the standard's error.
+	}
+	data, err = charmap.ISO8859_1.NewDecoder().Bytes(data)
+	return quickjs.Text(data), err
 }
 
 var urlSetters = map[string]func(*url.Url, string){

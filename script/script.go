@@ -74,7 +74,7 @@ func compileProgram(code string, options Options) (*program, error) {
 	code, p.sources = splitSourceMap(code)
 	compiler := quickjs.New(&p.limits, nil)
 	defer compiler.Close()
-	for _, file := range [][2]string{{preludeName, prelude}, {bundleName, wrapModule(code)}} {
+	for _, file := range [][2]string{{preludeName, prelude}, {bundleName, wrapModule(code)}, {loaderName, loaderSource}} {
 		bytecode, err := compiler.Compile(file[0], file[1])
 		if err != nil {
 			return nil, p.convertError(err)

@@ -68,7 +68,11 @@ func (c *class) runTask(ctx context.Context, name string, task roomd.Task) (outp
 	return output, cmp.Or(ctx.Err(), c.convertError(err))
 }
 
+// releaseTaskRuntime closes a runtime with promises that can never settle. A later task could wait for one, as in a module's queue of requests.
 func (p *program) releaseTaskRuntime(r *runtime, isReusable bool) {
+	r.vm.RenewLimits()
+	hasUnfinishedWork, _ := r.vm.Call("hasUnfinishedWork") // It can only exceed a limit, which HasFailed reports.
+	isReusable = isReusable && hasUnfinishedWork == false
 	if r.callCleanup("freeInstances", []int{taskOwnerID}); isReusable && !r.HasFailed() {
 		select {
 		case p.idleTaskRuntimes <- r:

@@ -1,15 +1,17 @@
-// The entry point of each runtime. It defines the functions that Go calls.
+// The entry point of each runtime. It defines the functions that Go calls, and is the module @roomd/server.
 
 import "./globals/index.js";
 import * as server from "../server/src/index.js";
 import { console } from "./globals/console.js";
-import { deleteTimer, forgetTimers, runTimer } from "./globals/timers.js";
+import { deleteTimer, forgetTimers, hasAwaitedTimers, runTimer } from "./globals/timers.js";
 import { createError, native, type ErrorFields, type Handle } from "./native.js";
 import { instances, ObjectHandle, SocketHandle } from "./objects.js";
-import { allocateId, forgetOperations, runOperation, settleOperation } from "./operations.js";
+import { allocateId, hasOperations, runOperation, settleOperation } from "./operations.js";
 import { createRequest, getResponseFields, type RequestFields } from "./request.js";
 import { createStep } from "./step.js";
 import { describeTypes, detectedMethodNames, registerTypes, registrations } from "./types.js";
+
+export * from "../server/src/index.js";
 
 const getType = (index: number) => registrations[index]!.type;
 const getHandler = (id: number) => instances.get(id)!;
@@ -38,10 +40,11 @@ Object.assign(native, {
   describeTypes,
   settleOperation,
 
-  loadModule(run: (module: object, exports: object, require: typeof requireModule) => void) {
-    const module = { exports: {} as { default?: server.RoomTypes } };
-    run(module, module.exports, requireModule);
-    registerTypes(module.exports.default, true);
+  requireModule,
+
+  /** The default export of a script in CommonJS is its whole module.exports. */
+  registerModule({ default: exported }: { default?: server.RoomTypes & { default?: unknown } }) {
+    registerTypes(typeof exported?.default === "object" ? (exported.default as server.RoomTypes) : exported, true);
   },
 
   construct(index: number, id: number, object: Handle) {
@@ -58,8 +61,9 @@ Object.assign(native, {
       instances.delete(id);
       forgetTimers(id);
     }
-    forgetOperations();
   },
+
+  hasUnfinishedWork: () => hasOperations() || hasAwaitedTimers(),
 
   freeTimers: (ids: number[]) => ids.forEach(deleteTimer),
 

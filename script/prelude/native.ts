@@ -69,9 +69,10 @@ interface Native {
   writeLog(level: number, message: string): void;
   readClock(): number;
   encodeText(data: Data): Uint8Array;
-  decodeText(data: Uint8Array, isFatal?: boolean): string;
-  encodeBase64(data: Uint8Array): string;
-  decodeBase64(text: string): Uint8Array;
+  decodeText(data: Uint8Array): string;
+  decodeValidText(data: Uint8Array): string | undefined;
+  encodeBase64(text: string): string | undefined;
+  decodeBase64(text: string): string | undefined;
   getRandomBytes(size: number): Uint8Array;
   parseURL(url: string, base?: string, property?: string, value?: string): string[] | undefined;
 }

@@ -21,4 +21,4 @@ export function settleOperation(id: number, result: unknown, error: ErrorFields 
   settle?.(result, error);
 }
 
-export const forgetOperations = () => settlers.clear();
+export const hasOperations = () => settlers.size > 0;

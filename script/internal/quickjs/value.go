@@ -186,15 +186,25 @@ func (vm *VM) convertToString(v value) (text string, isConverted bool) {
 	return string(libc.GoBytes(address, *view[int](size))), true
 }
 
+// typedArrayFields is the member "array" of an object's union.
+type typedArrayFields struct {
+	_, _  uintptr
+	count uint32
+}
+
 func (vm *VM) readBytes(v value) ([]byte, error) {
-	results := vm.tls.Alloc(3 * wordSize)
-	defer vm.tls.Free(3 * wordSize)
-	sizeAddress, offsetAddress, lengthAddress := results, results+wordSize, results+2*wordSize
-	if *view[int](offsetAddress) = 0; vm.hasClass(v, lib.EJS_CLASS_ARRAY_BUFFER) {
-		lengthAddress = sizeAddress
-	} else if v = lib.XJS_GetTypedArrayBuffer(vm.tls, vm.context, v, offsetAddress, lengthAddress, 0); v.Ftag == lib.EJS_TAG_EXCEPTION {
-		return nil, vm.takeException()
-	} else {
+	// JS_GetTypedArrayBuffer reports the initial length of a view, also if that follows a resizable buffer.
+	length := math.MaxInt
+	if vm.hasClass(v, lib.EJS_CLASS_UINT8_ARRAY) {
+		length = int((*typedArrayFields)(unsafe.Pointer(&view[lib.TJSObject](uintptr(getPayload(v))).Fu)).count)
+	}
+	results := vm.tls.Alloc(2 * wordSize)
+	defer vm.tls.Free(2 * wordSize)
+	sizeAddress, offsetAddress := results, results+wordSize
+	if *view[int](offsetAddress) = 0; !vm.hasClass(v, lib.EJS_CLASS_ARRAY_BUFFER) {
+		if v = lib.XJS_GetTypedArrayBuffer(vm.tls, vm.context, v, offsetAddress, 0, 0); v.Ftag == lib.EJS_TAG_EXCEPTION {
+			return nil, vm.takeException()
+		}
 		defer vm.freeValue(v)
 	}
 	address := lib.XJS_GetArrayBuffer(vm.tls, vm.context, sizeAddress, v)
@@ -202,7 +212,7 @@ func (vm *VM) readBytes(v value) ([]byte, error) {
 		return nil, vm.takeException()
 	}
 	offset := min(*view[int](offsetAddress), *view[int](sizeAddress))
-	return copyBytes(address+uintptr(offset), min(*view[int](lengthAddress), *view[int](sizeAddress)-offset)), nil
+	return copyBytes(address+uintptr(offset), min(length, *view[int](sizeAddress)-offset)), nil
 }
 
 func (vm *VM) convertArray(array value, depth int) ([]any, error) {

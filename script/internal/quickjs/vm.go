@@ -66,6 +66,7 @@ func getFunctionPointer(function any) uintptr { return (*[2]uintptr)(unsafe.Poin
 
 // New returns a VM whose global object [GlobalName] has functions.
 func New(limits *Limits, functions map[string]Function) *VM {
+	useUTC()
 	vm := &VM{tls: libc.NewTLS(), limits: limits, exports: map[string]value{}, interruption: make(chan struct{})}
 	vm.runtime = lib.XJS_NewRuntime(vm.tls)
 	vms.Store(vm.runtime, vm)
@@ -99,10 +100,11 @@ func (vm *VM) Close() {
 	vm.tls.Close()
 }
 
-// Compile returns the bytecode of a script, which any VM can run. name appears in stack traces.
+// Compile returns the bytecode of a module, which any VM can run. It can import the modules that this VM has compiled, by their names.
 func (vm *VM) Compile(name, source string) ([]byte, error) {
 	nameAddress, sourceAddress := vm.pushText(name), vm.pushText(source)
-	compiled := lib.XJS_Eval(vm.tls, vm.context, sourceAddress, lib.Tsize_t(len(source)), nameAddress, lib.MJS_EVAL_FLAG_COMPILE_ONLY)
+	compiled := lib.XJS_Eval(vm.tls, vm.context, sourceAddress, lib.Tsize_t(len(source)), nameAddress,
+		lib.MJS_EVAL_TYPE_MODULE|lib.MJS_EVAL_FLAG_COMPILE_ONLY)
 	vm.popText(source)
 	vm.popText(name)
 	if compiled.Ftag == lib.EJS_TAG_EXCEPTION {
@@ -119,7 +121,7 @@ func (vm *VM) Compile(name, source string) ([]byte, error) {
 	return copyBytes(bytecode, *view[int](size)), nil
 }
 
-// Run executes the result of [VM.Compile].
+// Run executes a result of [VM.Compile], after those that it imports.
 func (vm *VM) Run(bytecode []byte) error {
 	_, err := vm.evaluate(func() value {
 		address := libc.Xmalloc(vm.tls, lib.Tsize_t(len(bytecode)))
@@ -129,12 +131,10 @@ func (vm *VM) Run(bytecode []byte) error {
 		if function.Ftag == lib.EJS_TAG_EXCEPTION {
 			return function
 		}
-		result := lib.XJS_EvalFunction(vm.tls, vm.context, function)
-		if result.Ftag == lib.EJS_TAG_EXCEPTION {
-			return result
+		if lib.XJS_ResolveModule(vm.tls, vm.context, function) < 0 {
+			return value{Ftag: lib.EJS_TAG_EXCEPTION}
 		}
-		vm.freeValue(result)
-		return undefined
+		return lib.XJS_EvalFunction(vm.tls, vm.context, function)
 	})
 	return err
 }

@@ -1,8 +1,10 @@
 import { native } from "../native.js";
 import { viewBytes } from "./encoding.js";
+import { createNamedError } from "./errors.js";
 
 export const crypto = {
   getRandomValues<View extends ArrayBufferView>(array: View) {
+    if (!/Int\d+(Clamped)?Array]$/i.test(Object.prototype.toString.call(array))) throw createNamedError("TypeMismatchError", "expected an array of integers");
     viewBytes(array).set(native.getRandomBytes(array.byteLength));
     return array;
   },

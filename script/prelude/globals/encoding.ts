@@ -1,4 +1,5 @@
 import { native } from "../native.js";
+import { createNamedError } from "./errors.js";
 
 export function viewBytes(data: ArrayBuffer | ArrayBufferView): Uint8Array {
   if (ArrayBuffer.isView(data)) return new Uint8Array(data.buffer, data.byteOffset, data.byteLength);
@@ -55,7 +56,8 @@ export class TextDecoder {
     const bytes = this.#remainder ? joinBytes([this.#remainder, viewBytes(data)]) : viewBytes(data);
     const length = stream ? findCharacterBoundary(bytes) : bytes.length;
     this.#remainder = length < bytes.length ? bytes.slice(length) : undefined;
-    const text = native.decodeText(bytes.subarray(0, length), this.fatal);
+    const text = this.fatal ? native.decodeValidText(bytes.subarray(0, length)) : native.decodeText(bytes.subarray(0, length));
+    if (text === undefined) throw new TypeError("the data is not valid UTF-8");
     const hasMark = this.#isAtStart && !this.ignoreBOM && text.startsWith("\ufeff");
     this.#isAtStart = !stream || (this.#isAtStart && text === "");
     return hasMark ? text.slice(1) : text;
@@ -63,11 +65,13 @@ export class TextDecoder {
 }
 
 export function btoa(text: string) {
-  const bytes = Uint8Array.from(String(text), (character) => {
-    if (character > "\xff") throw new RangeError("btoa accepts only the characters U+0000 to U+00FF");
-    return character.charCodeAt(0);
-  });
-  return native.encodeBase64(bytes);
+  const encoded = native.encodeBase64(String(text));
+  if (encoded === undefined) throw createNamedError("InvalidCharacterError", "btoa accepts only the characters U+0000 to U+00FF");
+  return encoded;
 }
 
-export const atob = (text: string) => Array.from(native.decodeBase64(String(text)), (byte) => String.fromCharCode(byte)).join("");
+export function atob(text: string) {
+  const decoded = native.decodeBase64(String(text));
+  if (decoded === undefined) throw createNamedError("InvalidCharacterError", "the text is not valid base64");
+  return decoded;
+}

@@ -16,6 +16,7 @@ interface RequestInit {
 
 export async function fetch(input: string | URL, { method = "GET", headers: headersInit, body, redirect = "follow", signal }: RequestInit = {}) {
   signal?.throwIfAborted();
+  if (!["follow", "manual", "error"].includes(redirect)) throw new TypeError(`redirect is "${redirect}"; expected follow, manual or error`);
   const headers = new Headers(headersInit);
   const content = encodeBody(body, headers);
   let responseId = 0;
@@ -28,21 +29,24 @@ export async function fetch(input: string | URL, { method = "GET", headers: head
     signal?.throwIfAborted();
     throw new TypeError(`fetch failed: ${error.message}`);
   };
-  const readChunk = async () => {
+  const readNextChunk = async () => {
     if (isFinished) return undefined;
     const chunk = await runOperation<Uint8Array | undefined>((id) => native.readResponse(id, responseId)).catch(throwFailure);
     if (chunk === undefined) await cancel();
     return chunk;
   };
+  // Reads run one after another, so that several unfinished ones get the chunks in order.
+  let lastRead: Promise<Uint8Array | undefined> = Promise.resolve(undefined);
+  const readChunk = () => (lastRead = lastRead.then(readNextChunk));
   const cancel = () => {
     isFinished = true;
     return Promise.resolve(closeResponse());
   };
 
-  const [status, statusText, pairs, url] = await runOperation<[number, string, Pair[], string]>((id) => {
+  const [status, statusText, pairs, url, redirected] = await runOperation<[number, string, Pair[], string, boolean]>((id) => {
     responseId = id;
     native.startFetch(id, new URL(input).href, method.toUpperCase(), [...headers], content, redirect);
     signal?.addEventListener("abort", closeResponse);
   }).catch(throwFailure);
-  return Object.assign(new Response(new BodyStream(readChunk, cancel), { status, statusText, headers: pairs }), { url });
+  return Object.assign(new Response(new BodyStream(readChunk, cancel), { status, statusText, headers: pairs }), { url, redirected });
 }

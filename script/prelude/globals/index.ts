@@ -1,5 +1,6 @@
 import { native } from "../native.js";
 import { AbortController, AbortSignal } from "./abort.js";
+import { asUintN } from "./bigint.js";
 import { structuredClone } from "./clone.js";
 import { console } from "./console.js";
 import { crypto } from "./crypto.js";
@@ -10,15 +11,15 @@ import { Response } from "./response.js";
 import { clearTimeout, setInterval, setTimeout } from "./timers.js";
 import { URL, URLSearchParams } from "./url.js";
 
-Object.assign(globalThis, {
-  AbortController,
-  AbortSignal,
-  Headers,
-  Response,
-  TextDecoder,
-  TextEncoder,
-  URL,
-  URLSearchParams,
+const classes = { AbortController, AbortSignal, Headers, Response, TextDecoder, TextEncoder, URL, URLSearchParams };
+for (const [name, type] of Object.entries(classes)) {
+  Object.defineProperty(type.prototype, Symbol.toStringTag, { value: name, configurable: true });
+  Object.defineProperty(type, "name", { value: name }); // The bundler renames some.
+}
+
+BigInt.asUintN = asUintN;
+
+Object.assign(globalThis, classes, {
   atob,
   btoa,
   clearInterval: clearTimeout,

@@ -2,15 +2,21 @@ import type { Pair } from "../native.js";
 
 export type PairsInit = Record<string, string> | Iterable<readonly [string, string]>;
 
-export const listPairs = (init: PairsInit): (readonly [string, string])[] => (Symbol.iterator in init ? [...init] : Object.entries(init));
+export function listPairs(init: PairsInit): (readonly [string, string])[] {
+  if (!(Symbol.iterator in init)) return Object.entries(init);
+  return Array.from(init, (element) => {
+    const pair = typeof element === "object" ? [...element] : [];
+    if (pair.length !== 2) throw new TypeError("expected pairs of a name and a value");
+    return pair as Pair;
+  });
+}
 
 /** What Headers and URLSearchParams share. */
 export abstract class PairList implements Iterable<Pair> {
   protected pairs: Pair[] = [];
 
-  protected normalizeName(name: string) {
-    return String(name);
-  }
+  protected abstract normalizeName(name: string): string;
+  protected abstract normalizeValue(value: string): string;
 
   protected replacePairs(pairs: Pair[]) {
     this.pairs = pairs;
@@ -22,7 +28,7 @@ export abstract class PairList implements Iterable<Pair> {
   }
 
   append(name: string, value: string) {
-    this.pairs.push([this.normalizeName(name), String(value)]);
+    this.pairs.push([this.normalizeName(name), this.normalizeValue(value)]);
     this.replacePairs(this.pairs);
   }
 
@@ -39,12 +45,12 @@ export abstract class PairList implements Iterable<Pair> {
     const normalized = this.normalizeName(name);
     const first = this.pairs.find((pair) => pair[0] === normalized);
     if (!first) return this.append(name, value);
-    first[1] = String(value);
+    first[1] = this.normalizeValue(value);
     this.replacePairs(this.pairs.filter((pair) => pair === first || pair[0] !== normalized));
   }
 
   *entries(): Generator<Pair, void> {
-    for (const [name, value] of this.pairs) yield [name, value];
+    for (let index = 0; index < this.pairs.length; index++) yield [...this.pairs[index]!]; // The caller may replace pairs.
   }
 
   *keys() {
@@ -55,8 +61,8 @@ export abstract class PairList implements Iterable<Pair> {
     for (const [, value] of this.entries()) yield value;
   }
 
-  forEach(callback: (value: string, name: string, list: this) => void) {
-    for (const [name, value] of this.entries()) callback(value, name, this);
+  forEach(callback: (value: string, name: string, list: this) => void, receiver?: unknown) {
+    for (const [name, value] of this.entries()) callback.call(receiver, value, name, this);
   }
 
   [Symbol.iterator]() {

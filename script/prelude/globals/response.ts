@@ -15,7 +15,7 @@ interface ResponseInit {
 /** Also gives headers the body's standard type, unless they have one. */
 export function encodeBody(body: BodyInit, headers: Headers): string | Uint8Array {
   if (body === null || body === undefined) return "";
-  if (typeof body !== "string" && !(body instanceof URLSearchParams)) return viewBytes(body);
+  if (typeof body !== "string" && !(body instanceof URLSearchParams)) return viewBytes(body).slice();
   const type = typeof body === "string" ? "text/plain" : "application/x-www-form-urlencoded";
   if (!headers.has("content-type")) headers.set("content-type", `${type};charset=UTF-8`);
   return body.toString();
@@ -23,6 +23,8 @@ export function encodeBody(body: BodyInit, headers: Headers): string | Uint8Arra
 
 /** The part of ReadableStream that reading a response needs. */
 export class BodyStream {
+  isUsed = false;
+
   /** @param readChunk resolves to undefined at the end. */
   constructor(
     private readonly readChunk: () => Promise<Uint8Array | undefined>,
@@ -30,6 +32,7 @@ export class BodyStream {
   ) {}
 
   getReader() {
+    this.isUsed = true;
     const read = async () => {
       const value = await this.readChunk();
       return { value, done: value === undefined };
@@ -38,6 +41,7 @@ export class BodyStream {
   }
 
   async *[Symbol.asyncIterator]() {
+    this.isUsed = true;
     try {
       for (let chunk; (chunk = await this.readChunk()); ) yield chunk;
     } finally {
@@ -51,7 +55,7 @@ export class Response {
   readonly statusText: string;
   readonly headers: Headers;
   url = "";
-  bodyUsed = false;
+  redirected = false;
   #content: string | Uint8Array | BodyStream;
 
   constructor(body?: BodyInit | BodyStream, { status = 200, statusText = "", headers }: ResponseInit = {}) {
@@ -64,7 +68,9 @@ export class Response {
   static json(value: unknown, init: ResponseInit = {}) {
     const headers = new Headers(init.headers);
     if (!headers.has("content-type")) headers.set("content-type", "application/json");
-    return new Response(JSON.stringify(value), { ...init, headers });
+    const text = JSON.stringify(value) as string | undefined;
+    if (text === undefined) throw new TypeError(`a value of type ${typeof value} has no JSON form`);
+    return new Response(text, { ...init, headers });
   }
 
   static redirect(url: string, status = 302) {
@@ -79,6 +85,10 @@ export class Response {
     return this.status >= 200 && this.status < 300;
   }
 
+  get bodyUsed() {
+    return this.#content instanceof BodyStream && this.#content.isUsed;
+  }
+
   get body() {
     if (this.#content instanceof BodyStream) return this.#content;
     const chunks = [native.encodeText(this.#content)];
@@ -90,7 +100,6 @@ export class Response {
 
   async bytes() {
     if (this.bodyUsed) throw new TypeError("the body has already been read");
-    this.bodyUsed = true;
     const chunks = [];
     for await (const chunk of this.body) chunks.push(chunk);
     return joinBytes(chunks);

@@ -39,6 +39,16 @@ export function deleteTimer(id: number) {
 export const setTimeout = (callback: Callback, delay?: number, ...args: unknown[]) => startTimer(callback, delay, args, false);
 export const setInterval = (callback: Callback, delay?: number, ...args: unknown[]) => startTimer(callback, delay, args, true);
 
+const backgroundCallbacks = new WeakSet<Callback>();
+
+/** Sets a timer that no code awaits, so hasAwaitedTimers omits it. */
+export function setBackgroundTimeout(callback: () => void, delay: number) {
+  backgroundCallbacks.add(callback);
+  setTimeout(callback, delay);
+}
+
+export const hasAwaitedTimers = () => [...timers.values()].some(({ callback }) => !backgroundCallbacks.has(callback));
+
 export function clearTimeout(id: unknown) {
   if (Number.isSafeInteger(id) && timers.has(id as number) && native.clearTimer(id as number)) deleteTimer(id as number);
 }

@@ -19,9 +19,27 @@ export class URLSearchParams extends PairList {
   /** The URL whose query this is. */
   #url: URL | undefined;
 
-  constructor(init: string | PairsInit = "") {
+  constructor(init: string | PairsInit | null = "") {
     super();
-    this.pairs = typeof init === "string" ? parseQuery(init) : listPairs(init).map(([name, value]) => [String(name), String(value)]);
+    if (typeof init !== "object") this.pairs = parseQuery(this.normalizeValue(init));
+    else for (const [name, value] of listPairs(init ?? [])) this.append(name, value);
+  }
+
+  protected override normalizeName(name: string) {
+    return this.normalizeValue(name);
+  }
+
+  protected override normalizeValue(value: string) {
+    return (String(value) as string & { toWellFormed(): string }).toWellFormed();
+  }
+
+  override has(name: string, value?: string) {
+    return value === undefined ? super.has(name) : this.listValues(name).includes(this.normalizeValue(value));
+  }
+
+  override delete(name: string, value?: string) {
+    if (value === undefined) return super.delete(name);
+    this.replacePairs(this.pairs.filter((pair) => pair[0] !== this.normalizeName(name) || pair[1] !== this.normalizeValue(value)));
   }
 
   static readQuery(params: URLSearchParams, url: URL) {
