@@ -23,7 +23,8 @@ func (w *copyWorld) newSplittingType(t *testing.T, schema uint32) *roomd.Type {
 	roomType.ChildTypes[0].MigrateStep, roomType.ChildTypes[0].RevertStep = convertChild, convertChild
 	roomType.RevertStep = func(roomd.Object, roomd.Step) (string, error) { return "", nil }
 	roomType.MigrateStep = func(root roomd.Object, step roomd.Step) (string, error) {
-		for entry := range root.Storage().List(roomd.Range{Limit: 1}) {
+		for entry, listError := range root.Storage().List(roomd.Range{Limit: 1}) {
+			require.NoError(t, listError)
 			child := must(root.EnsureChild("child", entry.Key))
 			if format := must(child.Storage().Get("format")); format != nil {
 				require.Equal(t, fmt.Sprint(step.ToSchema), string(format))

@@ -143,6 +143,9 @@ func (m *machine) startRole(config node.Config) (closableNode, error) {
 		if shape.hasCopyableRooms {
 			types = append(types, proberoom.CopyableType)
 		}
+		if versions := m.cluster.sim.versions; versions != nil {
+			types = append(types, proberoom.NewVersionedType(versions.schema, versions))
+		}
 		if shape.hasMailboxes {
 			types = append(types, proberoom.MailboxType)
 		}

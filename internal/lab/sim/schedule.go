@@ -26,6 +26,8 @@ type profile struct {
 	name string
 	// sendsMessages adds the workload of messageClient, and copiesRooms that of copyClient.
 	sendsMessages, copiesRooms bool
+	// restoresRooms adds a restoreOperator and a versionClient.
+	restoresRooms bool
 	// checksPresence adds the workload of presenceClient.
 	checksPresence bool
 	// faults are drawn uniformly, for machines of roles.

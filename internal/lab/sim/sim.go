@@ -50,6 +50,8 @@ type Result struct {
 	ResumeCount    int
 	MessageCount   int
 	CopyCount      int
+	// RestoreCount counts an operator's restores, and VersionCopyCount the successful copies of a versionClient.
+	RestoreCount, VersionCopyCount int
 }
 
 // simulation is the state of one run.
@@ -62,18 +64,22 @@ type simulation struct {
 	cluster *cluster
 	monitor *monitor
 	clients []client
+	// versions is nil unless the profile restores rooms.
+	versions *versionClient
 	// onGatewaySuspension, if set, gets history.KindGatewayPause and history.KindGatewayResume.
 	onGatewaySuspension func(history.Kind, *machine)
 
-	faults         faultState
-	editCount      int64
-	transferCount  int
-	spillReadCount int
-	resumeCount    int
-	messageCount   int
-	copyCount      int
-	violations     []error
-	failedFormats  []string
+	faults           faultState
+	editCount        int64
+	transferCount    int
+	spillReadCount   int
+	resumeCount      int
+	messageCount     int
+	copyCount        int
+	restoreCount     int
+	versionCopyCount int
+	violations       []error
+	failedFormats    []string
 }
 
 // client is a workload that verifies what it observes.
@@ -117,16 +123,18 @@ func runSeed(ctx context.Context, seed uint64, trace io.Writer, profiles []profi
 			s.cluster.killMachines()
 		}
 		result = Result{
-			Profile:        s.profile.name,
-			Err:            errors.Join(append(s.violations, ctx.Err())...),
-			Digest:         s.monitor.digest.Sum64(),
-			EditCount:      s.editCount,
-			FaultCount:     s.faults.count,
-			TransferCount:  s.transferCount,
-			SpillReadCount: s.spillReadCount,
-			ResumeCount:    s.resumeCount,
-			MessageCount:   s.messageCount,
-			CopyCount:      s.copyCount,
+			Profile:          s.profile.name,
+			Err:              errors.Join(append(s.violations, ctx.Err())...),
+			Digest:           s.monitor.digest.Sum64(),
+			EditCount:        s.editCount,
+			FaultCount:       s.faults.count,
+			TransferCount:    s.transferCount,
+			SpillReadCount:   s.spillReadCount,
+			ResumeCount:      s.resumeCount,
+			MessageCount:     s.messageCount,
+			CopyCount:        s.copyCount,
+			RestoreCount:     s.restoreCount,
+			VersionCopyCount: s.versionCopyCount,
 		}
 	}()
 	s.runScenario()
@@ -135,11 +143,17 @@ func runSeed(ctx context.Context, seed uint64, trace io.Writer, profiles []profi
 
 func (s *simulation) runScenario() {
 	s.logger.Info("starting", "profile", s.profile.name, "shape", fmt.Sprintf("%+v", s.cluster.shape))
+	if s.profile.restoresRooms {
+		s.versions = &versionClient{sim: s}
+	}
 	s.cluster.startMachines()
-	if !s.waitUntil("the new cluster is healthy", s.cluster.isHealthy) {
+	if !s.waitUntil("the new cluster is healthy", s.cluster.isHealthy) || s.versions != nil && !s.versions.storeOldVersions() {
 		return
 	}
 	s.clients = []client{newWhiteboardClient(s), &probeClient{sim: s}}
+	if s.profile.restoresRooms {
+		s.clients = append(s.clients, &restoreOperator{sim: s}, s.versions)
+	}
 	if s.profile.copiesRooms {
 		s.clients = append(s.clients, &copyClient{sim: s})
 	}
