@@ -145,7 +145,8 @@ func TestFrameOfAnUnreadableRoomHasAnUnknownOutcome(t *testing.T) {
 	frame := newFrameEvent(1, "first")
 	frame.Seq = 2
 	effects := host.RunTurn(frame)
-	require.Empty(t, effects.Writes, "the socket's record remains, so another owner can run its later frames")
+	require.Empty(t, effects.Writes)
+	require.True(t, effects.HasUnrecordedFailure, "the socket's record remains, so another owner could run its later frames")
 	require.Equal(t, protocol.CloseTryAgainLater, effects.Outputs[0].Code)
 	require.Zero(t, effects.Outputs[0].EventSeq)
 }

@@ -244,6 +244,8 @@ type Effects struct {
 	// Migrations, unless nil, is the plan for that turn: see [Event.PrepareRepetition]. The host
 	// takes these effects before it starts the turn, so that it knows the plan if the turn times out.
 	Migrations *MigrationPlan
+	// HasUnrecordedFailure says that a frame has failed, and that its socket could not be removed. No later frame of that socket may run.
+	HasUnrecordedFailure bool
 	// Failure is the error of the last turn that was rolled back, or empty.
 	Failure string
 	// FailureCount is the number of those turns.

@@ -201,7 +201,8 @@ func (r *room) handleFailure(event *app.Event, effects *app.Effects, cause error
 	if event.Kind == app.EventAlarm {
 		postponeTimers(event, effects, unreadableRoomRetryDelay)
 	} else if isInput(event, protocol.EventFrame) {
-		// The socket's record remains, so an owner that can read it may run its later frames. Code 1011 would deny that.
+		// The socket's record remains, so the host must keep an owner that can read it from running its later frames.
+		effects.HasUnrecordedFailure = true
 		effects.Outputs = append(effects.Outputs, unreadableRoomStatus.toOutput(getSenderAddress(event).SocketKey))
 	} else if event.Kind == app.EventInput && event.Input.Kind != protocol.EventClose {
 		effects.Outputs = append(effects.Outputs, newFailureOutput(event, cause))

@@ -153,6 +153,9 @@ func (r *counterRoom) runCommand(socket protocol.SocketKey, event *app.Event) {
 		})
 	case "blob":
 		effects.Outputs = append(effects.Outputs, protocol.Output{Socket: socket, Blob: &protocol.Blob{Size: 300_000, Parts: sharedBlobParts}})
+	case "unreadable":
+		effects.HasUnrecordedFailure = true
+		effects.Outputs = append(effects.Outputs, protocol.Output{Kind: protocol.OutputClose, Socket: socket, Code: protocol.CloseTryAgainLater})
 	case "crash":
 		r.application.process.Kill()
 	case "crash-in":

@@ -139,6 +139,9 @@ func (r *room) ApplyEffects(effects *app.Effects, eventCount int) {
 		}
 		if s := event.Source; s != nil {
 			s.recordTurn(&event.Event)
+			if effects.HasUnrecordedFailure && event.Kind == app.EventInput {
+				s.revokeStream()
+			}
 		}
 	}
 	r.addToCommit(effects, events)

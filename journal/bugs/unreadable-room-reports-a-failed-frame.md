@@ -6,8 +6,8 @@
 
 **Cause.** The last resort of `handleFailure` must not write, so it cannot remove the socket's record, which is what discards later frames.
 
-**Fix.** That close has the code 1013, an unknown outcome. If the later frames do run, a session still counts them without the failed one.
+**Fix.** That close has the code 1013, an unknown outcome. A session would still have counted the later frames without the failed one, so the host also revokes the stream, in the commit that consumes the frame.
 
-**Cost.** None.
+**Cost.** The room's other sockets on that gateway close with 1013 too.
 
-**Test.** `TestFrameOfAnUnreadableRoomHasAnUnknownOutcome`.
+**Tests.** `TestFrameOfAnUnreadableRoomHasAnUnknownOutcome`, `TestNoOwnerRunsAFrameAfterAnUnrecordedFailure`.

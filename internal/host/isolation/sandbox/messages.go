@@ -49,26 +49,27 @@ type TurnReply struct {
 	// MemorySize is that of the instance after the turn.
 	MemorySize int
 
-	Writes            []protocol.Write
-	LazyWriteCount    int
-	RequiredSchema    uint32
-	QueryCount        int
-	Outputs           []protocol.Output
-	Blobs             EncodedBlobs
-	Presence          []protocol.PresenceValue
-	TaskIDs           []uint64
-	Messages          app.MessageEffects
-	AlarmTime         int64
-	AlarmChanged      bool
-	Timers            app.TimerState
-	ReplayNeed        app.ReplayNeed
-	Failure           string
-	FailureCount      int
-	WaitShare         float64
-	IsWaitSampled     bool
-	Repeat            bool
-	HasConversionStep bool
-	Migrations        *app.MigrationPlan
+	Writes               []protocol.Write
+	LazyWriteCount       int
+	RequiredSchema       uint32
+	QueryCount           int
+	Outputs              []protocol.Output
+	Blobs                EncodedBlobs
+	Presence             []protocol.PresenceValue
+	TaskIDs              []uint64
+	Messages             app.MessageEffects
+	AlarmTime            int64
+	AlarmChanged         bool
+	Timers               app.TimerState
+	ReplayNeed           app.ReplayNeed
+	Failure              string
+	FailureCount         int
+	WaitShare            float64
+	IsWaitSampled        bool
+	Repeat               bool
+	HasConversionStep    bool
+	HasUnrecordedFailure bool
+	Migrations           *app.MigrationPlan
 	// SharedPendingCount is the result of planCodec.encodePlan for Migrations.
 	SharedPendingCount int
 }

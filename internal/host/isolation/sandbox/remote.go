@@ -127,6 +127,7 @@ func (i *remoteInstance) appendEffects(effects *app.Effects, reply *TurnReply) {
 	effects.LazyWriteCount += reply.LazyWriteCount
 	effects.RequiredSchema = max(effects.RequiredSchema, reply.RequiredSchema)
 	effects.QueryCount += reply.QueryCount
+	effects.HasUnrecordedFailure = effects.HasUnrecordedFailure || reply.HasUnrecordedFailure
 	effects.WaitShare, effects.IsWaitSampled = reply.WaitShare, reply.IsWaitSampled
 	effects.HasConversionStep, effects.Timers = reply.HasConversionStep, reply.Timers
 	effects.ReplayNeed = cmp.Or(reply.ReplayNeed, effects.ReplayNeed)

@@ -186,6 +186,7 @@ func (i *servedInstance) runTurn(request *TurnRequest, logger *slog.Logger) {
 		Failure: effects.Failure, FailureCount: effects.FailureCount, RequiredSchema: effects.RequiredSchema, MemorySize: i.MemorySize(),
 		WaitShare: effects.WaitShare, IsWaitSampled: effects.IsWaitSampled,
 		ReplayNeed: effects.ReplayNeed, Messages: effects.Messages, HasConversionStep: effects.HasConversionStep, Timers: effects.Timers,
+		HasUnrecordedFailure: effects.HasUnrecordedFailure,
 	}
 	reply.Migrations, reply.SharedPendingCount = i.plans.encodePlan(effects.Migrations)
 	for _, task := range effects.Tasks {
