@@ -202,3 +202,16 @@ func TestCheckOfAnEarlierTaskDoesNotStartADeferredOne(t *testing.T) {
 	require.Empty(t, host.RunTurn(startEvent).Tasks)
 	require.Equal(t, 250*time.Millisecond, time.UnixMilli(host.AlarmTime).Sub(host.Now))
 }
+
+func TestDeferredTaskWhoseStartFailsIsReportedAsInterrupted(t *testing.T) {
+	host := newEmittingHost(func(roomd.Task) error { return nil })
+	startEvent := newFrameEvent(1, "")
+	startEvent.IsAboutToMove = true
+	host.RunTurn(startEvent)
+	host.CrashRoom()
+	host.Now = time.UnixMilli(host.AlarmTime)
+	require.Empty(t, host.RunTurn(app.Event{Kind: app.EventAlarm, Failure: errInjected}).Tasks)
+	outputs := host.RunTurn(app.Event{Kind: app.EventAlarm}).Outputs
+	require.Len(t, outputs, 1)
+	require.Equal(t, "result: roomd: task interrupted", string(outputs[0].Payload))
+}

@@ -205,11 +205,15 @@ func (r *room) deliverTaskResult(result TaskResult) error {
 // task stays stored, a later check reports it as interrupted.
 func (r *room) consumeTaskResult(event *app.Event, cause error, id uint64) {
 	var task taskRecord
-	if !r.readRecord(getTaskKey(id), &task) || !isBlockedByMigration(event, cause) {
+	switch isStored := r.readRecord(getTaskKey(id), &task); {
+	case isStored && isBlockedByMigration(event, cause):
+		task.retryTime = r.turn.getMigrationRetryTime()
+	case isStored && task.deferralEpoch != 0: // Its start has failed, so it is still owed a result.
+		task.deferralEpoch = 0
+	default:
 		r.deleteKey(getTaskKey(id))
 		return
 	}
-	task.retryTime = r.turn.getMigrationRetryTime()
 	r.writeRecord(getTaskKey(id), &task)
 }
 
