@@ -64,3 +64,15 @@ func TestRolloutTracksARestoredOrAbortedRoomWithItsSchema(t *testing.T) {
 	require.Equal(t, AbortReport{ReleasedCount: 1}, report)
 	require.Equal(t, protocol.RolloutOwner, store.copyRoom().Header.Owner)
 }
+
+func TestAbortOfAnImportNeedsNoSourceRoom(t *testing.T) {
+	store := startInterruptibleStore(t)
+	store.setValues(map[string][]byte{"key": []byte("previous")})
+	store.interruptAfter(3)
+	_, err := store.restoreFile(t, encodeFile(t, newPart(restoredRoom, 0, true), newPart(restoredRoom, 1, false)), true)
+	require.ErrorIs(t, err, errSuperseded)
+	otherFile := encodeFile(t, newPart("board/other", 0, false))
+	report, err := store.client.AbortRestore(t.Context(), bytes.NewReader(otherFile), RestoreOptions{Source: restoredRoom, Target: restoredRoom})
+	require.NoError(t, err)
+	require.Equal(t, AbortReport{ReleasedCount: 1}, report)
+}

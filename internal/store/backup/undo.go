@@ -52,18 +52,26 @@ func (c *Client) AbortRestore(ctx context.Context, input io.Reader, options Rest
 	unfinished := c.status.Load().UnfinishedRestore
 	rooms, roomContext := errgroup.WithContext(ctx)
 	rooms.SetLimit(maxConcurrentRooms)
-	readError := readParts(input, func(part *protocol.RoomPart) error {
-		if !part.Page.More && options.isSelected(part.Room) {
-			room := roomWriter{restorer: r, id: cmp.Or(options.Target, part.Room)}
-			rooms.Go(func() error {
-				if err := room.abortRestore(roomContext, &report); err != nil {
-					return fmt.Errorf("room %q: %w", room.id, err)
-				}
-				return nil
-			})
-		}
-		return context.Cause(roomContext)
-	})
+	abortRoom := func(id protocol.RoomID) {
+		rooms.Go(func() error {
+			room := roomWriter{restorer: r, id: id}
+			if err := room.abortRestore(roomContext, &report); err != nil {
+				return fmt.Errorf("room %q: %w", id, err)
+			}
+			return nil
+		})
+	}
+	var readError error
+	if options.Target != "" { // input may lack the room, as without the import's --from or --at.
+		abortRoom(options.Target)
+	} else {
+		readError = readParts(input, func(part *protocol.RoomPart) error {
+			if !part.Page.More && options.isSelected(part.Room) {
+				abortRoom(part.Room)
+			}
+			return context.Cause(roomContext)
+		})
+	}
 	err = cmp.Or(rooms.Wait(), readError)
 	if err == nil && options.Source == "" && unfinished != nil {
 		err = c.recordEnd(ctx, *unfinished)
