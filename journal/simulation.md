@@ -144,3 +144,16 @@ Seeds 9018561 and 9063969 passed once the [deadline rule](handoff-deadline.md) h
 
 `TestSlowCommitAfterASlowHandoffClosesNoSocket` and `TestFormerOwnerRedirectsALateAttachWithoutTheStore` script them. Both fail at aa4d36d, and the second also
 failed with the new rule. A longer deadline was no option, because the socket really had no owner for 1.9 s.
+
+## Copies, migrations and restores in one run
+
+The seeds of messages and of copies ran apart, copied only roots, and had no migration and no operator. So they could not find a child's copy that took a part of its source, or a restore that discarded other rooms' messages.
+`RunRestores` combines them. It stores rooms under one schema, restarts the hosts with the next, and restores children from rooms that are staging or migrating, while an operator begins and aborts restores.
+
+| Check | Seeds 1 to 6 on release 0.6.0 |
+|---|---|
+| A handler sees all entries or none | 4 fail |
+| A source that exists is found | 6 fail |
+| No message is unconfirmed without a rewind | 6 fail |
+
+The operator sends the store commands itself, because the real client blocks on goroutines. A mistake in that client's own order of steps is therefore left to the tests on real processes.

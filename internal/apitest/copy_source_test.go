@@ -121,3 +121,18 @@ func TestRevertDiscardsACopyThatIsStagedInPlace(t *testing.T) {
 	require.Empty(t, target.RunTurn(app.Event{Kind: app.EventRevert}).Failure)
 	require.Empty(t, describeHost(target))
 }
+
+func TestDepartureOfAReplacedChildDoesNotReachTheChildWithItsPrefix(t *testing.T) {
+	roomType := new(copyWorld).newType()
+	roomType.ChildTypes[0].Departure = func(last roomd.Frame) (roomd.Frame, error) { return last, nil }
+	source, target := newCopyHost(t, "box/a"), apptest.NewHost(must(roomd.NewApplication(roomType)), "box/b", slog.New(slog.DiscardHandler))
+	runHostCommands(source, "x:k=1 y:k=1")
+	message := runHostCommands(target, "a:k=1 :restore=box/a").Messages.Sent[0]
+	target.RunTurn(newOpenEvent(1, protocol.Request{Path: "a"}))
+
+	input := app.MessageEvent{Delivery: &protocol.MessageDelivery{Message: message}, IsVerified: true, Part: readCopyParts(source)[0]}
+	outputs := target.RunTurn(app.Event{Kind: app.EventMessage, Message: &input}).Outputs
+	departure, isNeeded := app.NewDeparture(&outputs[len(outputs)-1], &protocol.PresenceValue{Payload: []byte("cursor")})
+	require.True(t, isNeeded)
+	require.Len(t, target.RunTurn(departure).Outputs, 1, "only the gateway's notice")
+}

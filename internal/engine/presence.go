@@ -115,10 +115,16 @@ func (s *socketState) clearPresence() {
 	s.room.turn.emitOutput(output)
 }
 
-// nameDepartureObject returns an [app.Event.Object]. All roots have one prefix, so the name
-// begins with the room's lastID. A root with a higher ID is a successor.
+// nameDepartureObject returns an [app.Event.Object]. All roots have one prefix, and a restore reuses those of children,
+// so the name begins with the object's ID, or the room's lastID if it is deleted. An object with a higher ID is a successor.
 func (r *room) nameDepartureObject(prefix string) string {
-	return encodeUint64(r.record.lastID) + prefix
+	record := objectRecord{id: r.record.lastID}
+	if object := r.objects[prefix]; object != nil {
+		record.id = object.record.id
+	} else {
+		r.readRecord(prefix+objectRecordInfix, &record)
+	}
+	return encodeUint64(record.id) + prefix
 }
 
 // handleDeparture does not load the object, so a failed migration does not delay it.
