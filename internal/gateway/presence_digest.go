@@ -20,6 +20,8 @@ type entryHistory struct {
 	changeTime env.Instant
 	// digest is a hash of the entry's socket and frame. settledDigest is the one before its last burst of changes, or zero.
 	digest, settledDigest uint64
+	// isInitial says that the value came with the table's first ones, so it is probably much older than changeTime.
+	isInitial bool
 }
 
 // scopeDigests has the sum of a table's digests for each [protocol.PresenceValue.Scope] that has a value.
@@ -37,7 +39,7 @@ func computeDigest(value *protocol.PresenceValue) uint64 {
 
 // replaceValue precedes the assignment of value to entry, which is zero for a socket's first value.
 func (d scopeDigests) replaceValue(entry *presenceEntry, value *protocol.PresenceValue, serial uint64, now env.Instant) {
-	if now.Sub(entry.changeTime) >= burstGap {
+	if entry.isInitial || now.Sub(entry.changeTime) >= burstGap {
 		entry.settledDigest = entry.digest
 	}
 	previous := entry.digest

@@ -5,9 +5,11 @@ import (
 	"encoding/base64"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/mabrook-studio/roomd/internal/env"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
@@ -16,6 +18,10 @@ const (
 	// A summary lists all values of a table with up to maxFullListLength, and otherwise those that have changed within listedAge.
 	maxFullListLength = 256
 	listedAge         = 2 * burstGap
+	// It also lists all values of a larger table at a rate of one per fullListInterval, of which a stream can save fullListBurst.
+	// That serves the first sockets of a drain, whose new gateways may have too short a history of the room to verify a digest.
+	fullListInterval = 30 * time.Microsecond
+	fullListBurst    = 4 * time.Second
 	// maxListedValues bounds the two lists of a summary.
 	maxListedValues = 8192
 	// listedValueOverhead approximates the memory of a listed value, and exceeds its encoded size.
@@ -29,9 +35,7 @@ const (
 // The new gateway verifies that digest against its own table. A false summary harms only its client.
 type presenceSummary struct {
 	values []listedValue
-	// Release 0.6.0 has only values.
-	hasDigest bool
-	// digest is the sum of [entryHistory.digest] over the client's values that are not listed.
+	// digest is the sum of [entryHistory.digest] over the client's values that are not listed. Release 0.6.0 lists all, and has no further field.
 	digest uint64
 	// dueDepartures lists the closed sockets whose departure the client lacks.
 	dueDepartures []protocol.SocketKey
@@ -71,7 +75,7 @@ func (v *listedValue) VisitFields(c *wire.Codec) {
 func (p *presenceSummary) VisitFields(c *wire.Codec) {
 	wire.List(c, &p.values)
 	if c.HasMore() {
-		wire.BoolPair(c, &p.hasDigest, &p.hasOwnValue)
+		wire.Bool(c, &p.hasOwnValue)
 		wire.Fixed64(c, &p.digest)
 		wire.List(c, &p.dueDepartures)
 	}
@@ -108,7 +112,7 @@ func (s *socket) summarizePresence(maxCount int) (summary presenceSummary, isCom
 		return summary, true
 	}
 	serial, tags := s.getFinalPresenceSerial()
-	summary = presenceSummary{hasDigest: true, digest: table.digests.sumVisible(tags), hasOwnValue: s.hasOwnValue()}
+	summary = presenceSummary{digest: table.digests.sumVisible(tags), hasOwnValue: s.hasOwnValue()}
 	var inherited deliveredPresence
 	if arrived != nil && arrived.delivered != nil {
 		inherited = *arrived.delivered
@@ -123,9 +127,10 @@ func (s *socket) summarizePresence(maxCount int) (summary presenceSummary, isCom
 	slices.SortFunc(summary.dueDepartures, protocol.SocketKey.Compare)
 	isComplete = summary.countListed() == 0 && table.unconfirmedCount == 0
 
-	startTime, isSmall := s.stream.worker.loop.Now().Add(-listedAge), len(table.bySource) <= maxFullListLength
+	now := s.stream.worker.loop.Now()
+	startTime, listsAll := now.Add(-listedAge), table.admitFullList(maxCount-summary.countListed(), now)
 	for entry := range table.scanBackward() {
-		isRecent := isSmall || entry.serial > serial || entry.changeTime >= startTime
+		isRecent := listsAll || entry.serial > serial || entry.changeTime >= startTime
 		if !isRecent && table.unconfirmedCount == 0 {
 			break
 		}
@@ -143,6 +148,19 @@ func (s *socket) summarizePresence(maxCount int) (summary presenceSummary, isCom
 		return summary, true
 	}
 	return presenceSummary{values: summary.values[:min(len(summary.values), maxCount)], hasOwnValue: summary.hasOwnValue}, isComplete
+}
+
+// admitFullList reports whether a summary with space for maxCount values lists all of the table.
+func (t *presenceTable) admitFullList(maxCount int, now env.Instant) bool {
+	count := len(t.bySource)
+	if count <= maxFullListLength || count > maxCount {
+		return count <= maxCount
+	}
+	endTime := max(t.fullListTime, now.Add(-fullListBurst)).Add(time.Duration(count) * fullListInterval)
+	if endTime <= now {
+		t.fullListTime = endTime
+	}
+	return endTime <= now
 }
 
 // getFinalPresenceSerial returns the socket's presenceSerial and tags as of the end of its queue.

@@ -31,6 +31,8 @@ type presenceTable struct {
 	// arrivals has the sockets with a [deliveredPresence], and lastClose is nil before the stream's first transfer.
 	arrivals  slicesx.OrderedSet[*socket]
 	lastClose *closeRecord
+	// fillTime is that of the first value, and fullListTime the time up to which admitFullList has spent its rate.
+	fillTime, fullListTime env.Instant
 	// needsRound says that a value was set after the start of the last round.
 	needsRound    bool
 	lastRoundTime env.Instant
@@ -82,7 +84,10 @@ func (t *presenceTable) setValue(value protocol.PresenceValue, now env.Instant) 
 	}
 	t.lastSerial++
 	entry = getPresenceEntry(element)
+	t.fillTime = cmp.Or(t.fillTime, now)
+	isInitial := entry.serial == 0 && now.Sub(t.fillTime) < burstGap
 	t.digests.replaceValue(entry, &value, t.lastSerial, now)
+	entry.isInitial = isInitial
 	value.Payload = append(entry.Payload[:0], value.Payload...)
 	entry.PresenceValue = value
 	t.entries.MoveToBack(element)

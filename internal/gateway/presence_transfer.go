@@ -159,7 +159,7 @@ func (s *socket) reconcilePresence() {
 	}
 	hasBudget := w.deliveredPresence.GetFreeBytes()+arrived.chargedBytes >= pending.summary.countListed()*listedValueOverhead
 	serial, isProven := uint64(0), true
-	if pending.summary.hasDigest && hasBudget {
+	if pending.summary.digest != 0 && hasBudget {
 		serial, isProven = table.findProvenSerial(pending.summary, d.values, pending.rebindTags, pending.rebindRecord)
 	}
 	if !isProven && now.Sub(arrived.switchTime) < proofTimeout {

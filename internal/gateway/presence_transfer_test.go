@@ -48,6 +48,11 @@ func leaveRestingCrowd(t *testing.T, moveCursors func(*cluster, *attachment)) (s
 		c.RunFor(10 * time.Second)
 		require.Len(t, leaving.messages, 1+crowdSize)
 		moveCursors(c, a)
+		table, fullListCount := c.getStream(testRoom).presence, 0
+		for table.admitFullList(maxListedValues, c.getStream(testRoom).worker.loop.Now()) { // as for the sockets that have left before
+			fullListCount++
+		}
+		require.Equal(t, int(fullListBurst/fullListInterval/crowdSize), fullListCount)
 	})
 	return switchMessage
 }
@@ -63,7 +68,7 @@ func TestArrivalInACrowdGetsOnlyWhatHasChanged(t *testing.T) {
 	c := startTransferCluster(t, protocol.LatestFormat)
 	arrived, a := c.openArrival()
 	a.sendCrowd(0, crowdSize)
-	c.RunFor(2 * burstGap)
+	c.RunFor(settleTime)
 	a.sendPresence(getPeerKey(1), 2, "outdated")
 	a.sendPresence(getPeerKey(3), 2, "replaced")
 	a.sendPresence(getPeerKey(2), 2, "on both gateways")

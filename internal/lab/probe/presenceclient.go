@@ -47,6 +47,8 @@ type PresenceConfig struct {
 	LosesConnections bool
 	// KeepsSocketsOpen reports each new socket that its user has not caused.
 	KeepsSocketsOpen bool
+	// CrowdSize is the number of further users in one room, who have an initial cursor and never act.
+	CrowdSize int
 }
 
 // PresenceClient runs users in one presence room of each type, and verifies the cursors that they show:
@@ -70,6 +72,8 @@ type presenceRoom struct {
 	name   string
 	users  []*presenceUser
 	phase  presencePhase
+	// isCrowded says that a transfer may deliver the current cursors again, because its summary does not list them all.
+	isCrowded bool
 }
 
 // presencePhase advances whenever the room has converged.
@@ -122,15 +126,23 @@ func StartPresence(loop env.Loop, config PresenceConfig) *PresenceClient {
 			room.addUser()
 		}
 	}
+	crowdedRoom := c.rooms[loop.Rand().IntN(len(c.rooms))]
+	crowdedRoom.isCrowded = config.CrowdSize > 0
+	for range config.CrowdSize {
+		crowdedRoom.connectUser(cursorInitial)
+	}
 	return c
 }
 
 func (r *presenceRoom) addUser() {
-	c, random := r.client, r.client.loop.Rand()
-	u := &presenceUser{
-		room: r, mode: cursorMode(random.IntN(int(cursorModeCount))), expectsNewSocket: true,
-		actionInterval: []time.Duration{30 * time.Millisecond, 500 * time.Millisecond, 3 * time.Second}[random.IntN(3)],
-	}
+	random := r.client.loop.Rand()
+	u := r.connectUser(cursorMode(random.IntN(int(cursorModeCount))))
+	u.actionInterval = []time.Duration{30 * time.Millisecond, 500 * time.Millisecond, 3 * time.Second}[random.IntN(3)]
+	u.scheduleAction()
+}
+
+func (r *presenceRoom) connectUser(mode cursorMode) *presenceUser {
+	c, u := r.client, &presenceUser{room: r, mode: mode, expectsNewSocket: true}
 	u.session = &presenceSession{
 		loop: c.loop, gateways: c.config.Gateways, path: "/rooms/" + r.name, query: url.Values{}, handler: u,
 		parameters: subprotocol.Parameters{CanTransfer: true, CanReplay: true},
@@ -140,7 +152,7 @@ func (r *presenceRoom) addUser() {
 	}
 	r.users = append(r.users, u)
 	u.session.reconnectAfter(0)
-	u.scheduleAction()
+	return u
 }
 
 func (u *presenceUser) scheduleAction() {
@@ -240,7 +252,7 @@ func (u *presenceUser) handleFrame(frame string) {
 		return
 	}
 	number, _ := strconv.Atoi(words[2])
-	if number <= peer.number && !peer.precedesReplay {
+	if (number < peer.number || number == peer.number && !u.room.isCrowded) && !peer.precedesReplay {
 		u.recordViolation("got %q after cursor %d", frame, peer.number)
 	}
 	peer.number, peer.precedesReplay = number, false

@@ -35,9 +35,13 @@ type presenceClient struct {
 func (c *presenceClient) isReady() bool { return true }
 
 func (c *presenceClient) beginLoad() {
-	s := c.sim
+	s, crowdSize := c.sim, 0
+	if s.random.IntN(8) == 0 {
+		crowdSize = 280 // Above 256 values, a transfer relies on a digest.
+	}
 	c.client = probe.StartPresence(s.world.NewProcess("presence"), probe.PresenceConfig{
 		Gateways: s.cluster.listAddresses(protocol.RoleGateway), LosesConnections: s.profile.losesConnections, KeepsSocketsOpen: s.profile.keepsSessionsOpen,
+		CrowdSize: crowdSize,
 	})
 }
 
