@@ -8,6 +8,6 @@
 
 **Fix.** `init` [chooses a clock epoch](../epochs.md#the-first-epoch-of-a-cluster), at which every room of the cluster starts.
 
-**Cost.** Every epoch and task ID of a new cluster has 16 digits, and an epoch takes 8 bytes in a message instead of 1 to 3. Stored format 7.
+**Cost.** Every epoch and task ID of a new cluster has 16 digits, and an epoch takes 8 bytes in a message instead of 1 to 3. In the simulator, the log entry of a join grew from 261 to 268 bytes. Stored format 7.
 
 **Tests.** `TestNewClusterContinuesAboveTheEpochsAndTaskIDsOfALostOne`.
