@@ -96,13 +96,18 @@ func (d *document) classifyLateBatch(object roomd.Object, c client, changes upda
 	return countingIncluded, err
 }
 
-// selectAheadEntries returns up to maxAheadEntries entries of clientVector that exceed those of documentVector.
-func selectAheadEntries(clientVector, documentVector update.StateVector) update.StateVector {
-	entries := update.StateVector{}
-	for _, clientID := range slices.Sorted(maps.Keys(clientVector)) {
-		if clientVector[clientID] > documentVector[clientID] && len(entries) < maxAheadEntries {
-			entries[clientID] = clientVector[clientID]
+// selectAheadEntries returns the entries of clientVector that exceed those of d.vector, for the lowest maxAheadEntries clients that the document would store.
+func (d *document) selectAheadEntries(clientVector update.StateVector) update.StateVector {
+	var clientIDs []uint64
+	for clientID, clock := range clientVector {
+		if clock > d.vector[clientID] && d.marker.isStoredEntry(clientVector, clientID, clock) {
+			clientIDs = append(clientIDs, clientID)
 		}
+	}
+	slices.Sort(clientIDs)
+	entries := update.StateVector{}
+	for _, clientID := range clientIDs[:min(len(clientIDs), maxAheadEntries)] {
+		entries[clientID] = clientVector[clientID]
 	}
 	return entries
 }

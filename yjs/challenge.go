@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"hash/crc32"
-	"maps"
 	"slices"
 
 	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
@@ -24,16 +23,14 @@ func (c client) computeChallengeClock() uint64 {
 }
 
 // sendChallenge is like requestMissing, for the first state vector of c. A client without the marker first gets that.
-func (d *document) sendChallenge(c client) (err error) {
+func (d *document) sendChallenge(c client, content update.Update) (err error) {
 	if d.marker.Client == 0 { // c is the viewer of an empty document, so its aheadVector shows any change.
-		return c.requestMissing(d.vector)
+		return c.requestMissing(content, update.MaxID)
 	}
 	if !c.hadMarker {
 		err = c.sendMessage(message.Update, d.marker.addTo(update.Update{}).Encode())
 	}
-	vector := maps.Clone(d.vector)
-	vector[d.marker.Client] = c.computeChallengeClock()
-	return errors.Join(err, c.requestMissing(vector))
+	return errors.Join(err, c.requestMissing(content, update.ID{Client: d.marker.Client, Clock: c.computeChallengeClock()}))
 }
 
 // matchesChallenge reports whether changes, which include the marker's operations, can answer the state vector of sendChallenge.

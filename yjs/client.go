@@ -186,9 +186,9 @@ func (c client) sendAcknowledgments(count uint64) error {
 	return nil
 }
 
-// requestMissing asks the client for what a document with vector lacks.
-func (c client) requestMissing(vector update.StateVector) error {
-	return c.sendMessage(message.SyncStep1, vector.Encode())
+// requestMissing asks the client for what content lacks, and for the operations of the client of limit from its clock on.
+func (c client) requestMissing(content update.Update, limit update.ID) error {
+	return c.sendMessage(message.SyncStep1, content.EncodeStateVector(limit))
 }
 
 // denyAccess closes the socket that sent the current event.

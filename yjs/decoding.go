@@ -2,6 +2,7 @@ package yjs
 
 import (
 	"bytes"
+	"fmt"
 	"time"
 
 	"github.com/mabrook-studio/roomd"
@@ -55,10 +56,33 @@ func (d *document) startDecoding(object roomd.Object, messageType message.Type, 
 	}
 	return background.Start(len(payload), func() (result decodingResult) {
 		if isHandshake {
-			result.changes, result.err = checkDecodedUpdate(update.DecodeMissing(payload, content))
+			result.changes, result.err = wrapDecodingError(update.DecodeMissing(payload, content))
 		} else {
 			result.changes, result.err = decodeUpdate(payload, MaxMessageSize)
 		}
+		if result.err == nil {
+			result.changes, result.err = d.options.checkValues(result.changes, content.Deletions)
+		}
 		return result
 	}), nil
+}
+
+// decodeImport decodes the update of a caller that has only the current turn. One above MaxApplySize may be a copy that adds little.
+func (d *document) decodeImport(data []byte) (update.Update, error) {
+	decode := func() (result decodingResult) {
+		if result.changes, result.err = decodeUpdate(data, MaxMessageSize); result.err == nil {
+			result.changes, result.err = d.options.checkValues(result.changes, nil)
+		}
+		return result
+	}
+	if len(data) <= MaxApplySize || len(data) > MaxMessageSize {
+		result := decode()
+		return result.changes, result.err
+	}
+	data = bytes.Clone(data) // The job can outlast the caller's turn.
+	result, isDone := background.Start(len(data), decode).Wait(jobTimeout)
+	if !isDone {
+		result.err = fmt.Errorf("%w: update has %d bytes, and decoding one above %d may take %v", roomd.ErrLimitExceeded, len(data), MaxApplySize, jobTimeout)
+	}
+	return result.changes, result.err
 }

@@ -27,8 +27,8 @@ func (d *document) selectHandshakeRequirement(object roomd.Object, c client) req
 	case c.requirement == requiresPageVector && !c.hadMarker, engine.Object(object).HasKnownDeletion():
 		return requiresAnswer
 	}
-	for _, clock := range d.marker.omitUnstoredEntries(d.vector) {
-		if clock >= minMarkerLength { // A restore has left the backup's marker.
+	for client, clock := range d.vector {
+		if clock >= minMarkerLength && d.marker.isStoredEntry(d.vector, client, clock) { // A restore has left the backup's marker.
 			return requiresAnswer
 		}
 	}

@@ -86,22 +86,41 @@ func decodeUpdate(data []byte, maxSize int) (update.Update, error) {
 	if len(data) > maxSize {
 		return update.Update{}, fmt.Errorf("%w: update has %d bytes, and the limit is %d", roomd.ErrLimitExceeded, len(data), maxSize)
 	}
-	return checkDecodedUpdate(update.Decode(data))
+	return wrapDecodingError(update.Decode(data))
 }
 
-func checkDecodedUpdate(changes update.Update, err error) (update.Update, error) {
+func wrapDecodingError(changes update.Update, err error) (update.Update, error) {
 	if err != nil {
 		return changes, wrapMalformed(err)
 	}
+	return changes, nil
+}
+
+// checkValues fails if changes have a value above MaxValueSize. Unless KeepDeleted is set, it first removes such a value if changes or
+// knownDeletions delete it, because a client with an UndoManager keeps sending it.
+func (o *Options) checkValues(changes update.Update, knownDeletions []update.Range) (update.Update, error) {
+	size := measureOversizedValue(changes)
+	if size > 0 && !o.KeepDeleted {
+		changes = changes.RemoveGarbage(update.Garbage{Deleted: changes.Deletions}).RemoveGarbage(update.Garbage{Deleted: knownDeletions})
+		size = measureOversizedValue(changes)
+	}
+	if size > 0 {
+		return changes, fmt.Errorf("%w: a value has about %d bytes, and the limit is %d", roomd.ErrLimitExceeded, size, MaxValueSize)
+	}
+	return changes, nil
+}
+
+// measureOversizedValue returns the size of the first value above MaxValueSize, or zero.
+func measureOversizedValue(changes update.Update) int {
 	for _, run := range changes.Runs {
 		if run.Size() <= MaxValueSize {
 			continue
 		}
 		if size := run.MeasureLargestValue(); size > MaxValueSize {
-			return changes, fmt.Errorf("%w: a value has about %d bytes, and the limit is %d", roomd.ErrLimitExceeded, size, MaxValueSize)
+			return size
 		}
 	}
-	return changes, nil
+	return 0
 }
 
 // readContent returns the document without its marker. It may have deleted content.
@@ -113,13 +132,23 @@ func (d *document) readContent(object roomd.Object) (update.Update, error) {
 	return d.marker.omitOwnRanges(content), errors.Join(d.reportMemorySize(object), d.scheduleStep(object)) // Reading may have found garbage.
 }
 
-// readCopy returns the document with its marker. Every copy that leaves the room must come from here.
-// The turn may commit after [docstore.ErrNotReady].
+// readCopy returns the document with its marker. The turn may commit after [docstore.ErrNotReady].
 func (d *document) readCopy(object roomd.Object, timeout time.Duration) (update.Update, error) {
+	content, err := d.readStoredCopy(object, timeout)
+	return d.marker.completeCopy(content), err
+}
+
+// readStoredCopy is the part of readCopy that can wait, and takes no time once the document is cached.
+func (d *document) readStoredCopy(object roomd.Object, timeout time.Duration) (update.Update, error) {
 	content, err := d.store.Read(object.Storage(), timeout)
 	// Reading may have found garbage, whose alarm must not make full storage refuse the read.
 	scheduleErr := engine.Object(object).WriteAsMigration(func() error { return d.scheduleStep(object) })
-	return d.marker.addTo(d.marker.omitOwnRanges(content)), cmp.Or(d.reportMemorySize(object), scheduleErr, err)
+	return content, cmp.Or(d.reportMemorySize(object), scheduleErr, err)
+}
+
+// completeCopy adds the marker to the result of readStoredCopy. Every copy that leaves the room must come from here.
+func (m *marker) completeCopy(content update.Update) update.Update {
+	return m.addTo(m.omitOwnRanges(content))
 }
 
 // reportMemorySize counts the state vector, the store's cache, and the sender's copy of it, which it drops together with that cache.
@@ -138,7 +167,7 @@ func (d *document) reportMemorySize(object roomd.Object) error {
 // prepareImport returns what to store of an update that is not from a socket. It accepts content of an
 // earlier lifetime, since its caller imports that deliberately. It stores nothing of data.
 func (d *document) prepareImport(object roomd.Object, data []byte) (update.Update, error) {
-	changes, err := decodeUpdate(data, MaxApplySize)
+	changes, err := d.decodeImport(data)
 	if err != nil {
 		return changes, err
 	}
@@ -153,6 +182,9 @@ func (d *document) prepareImport(object roomd.Object, data []byte) (update.Updat
 			return changes, err
 		}
 		changes = changes.Subtract(content)
+	}
+	if size := changes.EstimateSize(); len(data) > MaxApplySize && size > MaxApplySize {
+		return changes, fmt.Errorf("%w: update has about %d bytes that the document lacks, and the limit is %d", roomd.ErrLimitExceeded, size, MaxApplySize)
 	}
 	return d.admitChanges(object, changes)
 }

@@ -3,6 +3,7 @@ package yjs_test
 import (
 	"bytes"
 	"net/http"
+	"runtime"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/mabrook-studio/roomd/roomtest"
 	"github.com/mabrook-studio/roomd/yjs"
 	"github.com/mabrook-studio/roomd/yjs/internal/background"
+	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
 )
 
@@ -48,4 +50,23 @@ func TestEditsDuringTheSearchOfALargeDocumentAreRetainedAndSwept(t *testing.T) {
 		assert.False(t, bytes.Contains(content, []byte("secret")))
 		assert.True(t, bytes.Contains(content, []byte("winner")))
 	}
+}
+
+// A turn cannot be preempted while it copies a slice of runs, so its allocations bound how long it stalls its host.
+func TestHandshakeAllocatesLittlePerClientOfTheHistory(t *testing.T) {
+	const clientCount, maxBytesPerClient = 50_000, 420
+	data := lib0.AppendUints(nil, clientCount)
+	for client := range uint64(clientCount) {
+		data = append(lib0.AppendUints(data, 1, 1+client, 0), "\x04\x01\x01t\x01x"...)
+	}
+	room := roomtest.New(t, documentType)
+	room.SendRequest(roomd.Request{Method: http.MethodPost, Body: append(data, 0)})
+	room.AdvanceClock(time.Minute)
+	vector := syncProvider(t, room.Connect(), hocuspocus).content.ComputeStateVector().Encode()
+	client := connectSilently(t, room, hocuspocus)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	client.sendMessage(message.SyncStep1, vector)
+	runtime.ReadMemStats(&after)
+	require.Less(t, (after.TotalAlloc-before.TotalAlloc)/clientCount, uint64(maxBytesPerClient))
 }

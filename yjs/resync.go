@@ -55,9 +55,8 @@ func (d *document) requestDependencies(object roomd.Object, author roomd.Socket,
 	}
 	c.resync = resyncRequested
 	// An answer with the whole marker would match the challenge of a later socket, if the provider queued it.
-	vector := maps.Clone(d.vector)
-	vector[d.marker.Client] = d.marker.Length
-	return errors.Join(c.saveAttachment(), c.addTag(protocol.DeferredFrameTag), c.requestMissing(vector))
+	content = update.Merge(content, newCollectedUpdate(d.marker.Range))
+	return errors.Join(c.saveAttachment(), c.addTag(protocol.DeferredFrameTag), c.requestMissing(content, update.MaxID))
 }
 
 // lookUpDependencies reports whether storage has the last operation of each client on which changes depend.

@@ -79,8 +79,14 @@ func (s *sender) clearCache() { s.parts = nil }
 func (s *sender) encodeParts(u update.Update) (payload []roomd.Part) {
 	previous := s.parts
 	s.parts = make(map[*byte]roomd.Part, len(previous))
-	var unshared []byte
-	for _, segment := range u.EncodeSegments() {
+	segments, unsharedSize := u.EncodeSegments(), 0
+	for _, segment := range segments {
+		if len(segment) < minSharedSize {
+			unsharedSize += len(segment)
+		}
+	}
+	unshared := make([]byte, 0, unsharedSize)
+	for _, segment := range segments {
 		if len(segment) < minSharedSize {
 			unshared = append(unshared, segment...)
 			continue

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"time"
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/app"
@@ -190,24 +191,27 @@ func (d *document) sendDocument(object roomd.Object, c client, payload []byte) e
 			return app.ErrContinueFrame // The next turn discards or refuses the frame, unless the instance was only aborted.
 		}
 	}
-	content, err := d.readCopy(object, jobTimeout)
-	if errors.Is(err, docstore.ErrNotReady) {
+	// A turn that has waited for the document leaves the answer to the next, because that takes time for each client in its history.
+	startTime := time.Now()
+	content, err := d.readStoredCopy(object, jobTimeout)
+	if errors.Is(err, docstore.ErrNotReady) || err == nil && time.Since(startTime) > jobTimeout/8 {
 		return app.ErrContinueFrame
 	} else if err != nil {
 		return err
 	}
+	content = d.marker.completeCopy(content)
 	missing := d.sender.encodeParts(d.marker.addSubstitute(content.Diff(vector), vector))
 	d.vector = content.ComputeStateVector()
 	switch {
 	case c.awaitsSyncStep2: // The provider counts one answer, however many vectors it has sent, and that is outstanding.
 	case c.phase == phaseOpen && c.isHocuspocus():
 		c.awaitsSyncStep2 = true
-		c.aheadVector = selectAheadEntries(d.marker.omitUnstoredEntries(vector), d.vector)
+		c.aheadVector = d.selectAheadEntries(vector)
 		c.hadMarker = vector[d.marker.Client] != 0
 		c.requirement = d.selectHandshakeRequirement(object, c)
-		err = d.sendChallenge(c)
+		err = d.sendChallenge(c, content)
 	default:
-		err = c.requestMissing(d.vector)
+		err = c.requestMissing(content, update.MaxID)
 	}
 	err = errors.Join(err, d.reportMemorySize(object), c.sendParts(message.SyncStep2, missing))
 	if err != nil || c.phase != phaseOpen {

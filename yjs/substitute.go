@@ -58,15 +58,10 @@ func (m *marker) omitOwnRanges(content update.Update) update.Update {
 	}
 }
 
-// omitUnstoredEntries returns vector without the entries of m, of its substitutes, of their order ranges, and of namesakes.
-func (m *marker) omitUnstoredEntries(vector update.StateVector) update.StateVector {
-	result := make(update.StateVector, len(vector))
-	for client, clock := range vector {
-		if !m.isOwnRange(update.Range{ID: update.ID{Client: client}, Length: clock}) && !m.isFromNamesake(vector, client) {
-			result[client] = clock
-		}
-	}
-	return result
+// isStoredEntry is false for the entries of vector that belong to m, to its substitutes, to their order ranges, or to namesakes.
+func (m *marker) isStoredEntry(vector update.StateVector, client, clock uint64) bool {
+	isOwn := m.isOwnRange(update.Range{ID: update.ID{Client: client}, Length: clock})
+	return clock < minRootTagLength || !isOwn && !m.isFromNamesake(vector, client)
 }
 
 // buildSubstitute returns the substitute for a copy with vector, or an empty update if that copy has no longer form.

@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/roomtest"
 	"github.com/mabrook-studio/roomd/yjs"
 	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
 )
@@ -31,4 +34,19 @@ func TestValueLimitIgnoresPrecedingOperations(t *testing.T) {
 		}
 	}
 	w.AdvanceClock(time.Second)
+}
+
+// A client with an UndoManager keeps sending a paste that its user has undone.
+func TestDeletedValueAboveTheLimitIsNotRefused(t *testing.T) {
+	for _, isDeletionKnown := range []bool{false, true} {
+		room := roomtest.New(t, documentType)
+		deletion := encodeDeletion(1, 0, 1)
+		if isDeletionKnown {
+			room.SendRequest(roomd.Request{Method: http.MethodPost, Body: deletion})
+		}
+		paste, text := decodeUpdate(t, encodeBinaryValue(1, yjs.MaxValueSize+1)), decodeUpdate(t, encodeInsertion(2, 0, "text"))
+		author := syncProvider(t, room.Connect(), hocuspocus, paste, decodeUpdate(t, deletion), text)
+		require.True(t, author.IsOpen(), author.CloseStatus())
+		require.Equal(t, 4, syncProvider(t, room.Connect(), yWebsocket).getClock(2))
+	}
 }

@@ -32,7 +32,7 @@ const (
 const (
 	// MaxValueSize bounds one indivisible value in a document, such as an image. Text is divisible.
 	MaxValueSize = docstore.MaxRunSize
-	// MaxApplySize bounds an update for [ApplyUpdate]. One from a socket may be larger.
+	// MaxApplySize bounds an update for [ApplyUpdate], or what the document lacks of a whole copy. One from a socket may be larger.
 	MaxApplySize = docstore.MaxAppendSize
 	// MaxMessageSize bounds a message, which can hold a document of 64 MiB.
 	MaxMessageSize = 65 << 20

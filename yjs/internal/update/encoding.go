@@ -3,6 +3,7 @@ package update
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
@@ -88,10 +89,9 @@ func (u Update) Encode() []byte { return bytes.Join(u.EncodeSegments(), nil) }
 
 // EncodeSegments returns slices whose concatenation is the result of Encode, without copying the runs.
 func (u Update) EncodeSegments() [][]byte {
-	segments := make([][]byte, 0, len(u.Runs)+2)
-	clients := groupByClient(u.Runs)
-	header := lib0.AppendUints(nil, uint64(len(clients)))
-	for _, runs := range clients {
+	segments := make([][]byte, 0, len(u.Runs)+countClients(u.Runs)+1)
+	header := lib0.AppendUints(nil, uint64(countClients(u.Runs)))
+	for runs := range groupByClient(u.Runs) {
 		itemCount := uint64(0)
 		for i, run := range runs {
 			itemCount += run.itemCount
@@ -123,9 +123,8 @@ func measureGap(runs []Run, index int) uint64 {
 }
 
 func appendDeletions(buffer []byte, deletions []Range) []byte {
-	clients := groupByClient(deletions)
-	buffer = lib0.AppendUints(buffer, uint64(len(clients)))
-	for _, ranges := range clients {
+	buffer = lib0.AppendUints(buffer, uint64(countClients(deletions)))
+	for ranges := range groupByClient(deletions) {
 		buffer = lib0.AppendUints(buffer, ranges[0].Client, uint64(len(ranges)))
 		for _, deletion := range ranges {
 			buffer = lib0.AppendUints(buffer, deletion.Clock, deletion.Length)
@@ -137,14 +136,24 @@ func appendDeletions(buffer []byte, deletions []Range) []byte {
 func (id ID) getClient() uint64 { return id.Client }
 
 // groupByClient partitions a sorted list. The highest client comes first, as Yjs writes them.
-func groupByClient[T interface{ getClient() uint64 }](elements []T) (groups [][]T) {
-	for start := len(elements) - 1; start >= 0; start-- {
-		if start == 0 || elements[start-1].getClient() != elements[start].getClient() {
-			groups = append(groups, elements[start:])
-			elements = elements[:start]
+func groupByClient[T interface{ getClient() uint64 }](elements []T) iter.Seq[[]T] {
+	return func(yield func([]T) bool) {
+		for start, end := len(elements)-1, len(elements); start >= 0; start-- {
+			if start == 0 || elements[start-1].getClient() != elements[start].getClient() {
+				if !yield(elements[start:end]) {
+					return
+				}
+				end = start
+			}
 		}
 	}
-	return groups
+}
+
+func countClients[T interface{ getClient() uint64 }](elements []T) (count int) {
+	for range groupByClient(elements) {
+		count++
+	}
+	return count
 }
 
 // Marshal returns the storage format, in which each run has a header, so that Unmarshal parses no item.
@@ -170,7 +179,8 @@ func Unmarshal(data []byte) (u Update, err error) {
 // DecodeStateVector parses the result of Y.encodeStateVector.
 func DecodeStateVector(data []byte) (StateVector, error) {
 	reader := lib0.Reader{Data: data}
-	vector := StateVector{}
+	const typicalEntrySize = 6
+	vector := make(StateVector, min(len(data)/typicalEntrySize, maxRangeCount))
 	for range reader.ReadElements {
 		id := readID(&reader)
 		vector[id.Client] = id.Clock
@@ -186,4 +196,17 @@ func (v StateVector) Encode() []byte {
 		buffer = lib0.AppendUints(buffer, client, v[client])
 	}
 	return buffer
+}
+
+// EncodeStateVector is like ComputeStateVector and Encode, but reports the client of limit only up to its clock. It sorts nothing.
+func (u Update) EncodeStateVector(limit ID) []byte {
+	var entries []byte
+	entryCount := uint64(0)
+	for end := range u.listEndIDs {
+		if end.Client == limit.Client {
+			end.Clock = min(end.Clock, limit.Clock)
+		}
+		entries, entryCount = lib0.AppendUints(entries, end.Client, end.Clock), entryCount+1
+	}
+	return append(lib0.AppendUints(nil, entryCount), entries...)
 }

@@ -100,6 +100,9 @@ func mergeRuns(runs []Run) []Run {
 
 // subtractRuns returns the operations of runs that knownRuns lacks.
 func subtractRuns(runs, knownRuns []Run) (missing []Run) {
+	if len(runs) == 0 {
+		return nil
+	}
 	known := listOperationRanges(knownRuns)
 	for _, run := range runs {
 		switch {
@@ -123,6 +126,7 @@ func subtractRuns(runs, knownRuns []Run) (missing []Run) {
 
 // listOperationRanges returns the operations of runs, with adjacent ones joined.
 func listOperationRanges(runs []Run) (ranges []Range) {
+	ranges = slices.Grow(ranges, countClients(runs))
 	for _, run := range runs {
 		ranges = appendRange(ranges, run.Range)
 	}

@@ -55,6 +55,11 @@ func (u Update) FirstID() ID {
 // differ, as when one has lost its deleted content. The first copy is retained, as in Yjs.
 func Merge(updates ...Update) Update {
 	var merged Update
+	runCount, deletionCount := 0, 0
+	for _, u := range updates {
+		runCount, deletionCount = runCount+len(u.Runs), deletionCount+len(u.Deletions)
+	}
+	merged.Runs, merged.Deletions = slices.Grow(merged.Runs, runCount), slices.Grow(merged.Deletions, deletionCount)
 	for _, u := range updates {
 		merged.Runs = append(merged.Runs, u.Runs...)
 		merged.Deletions = append(merged.Deletions, u.Deletions...)
@@ -76,13 +81,24 @@ func (u Update) CountRanges() RangeCounts {
 
 // ComputeStateVector returns the state vector of a document. Operations after a gap do not count.
 func (u Update) ComputeStateVector() StateVector {
-	vector := StateVector{}
-	for _, run := range u.Runs {
-		if run.Clock == vector[run.Client] {
-			vector[run.Client] = run.End()
-		}
+	vector := make(StateVector, countClients(u.Runs))
+	for end := range u.listEndIDs {
+		vector[end.Client] = end.Clock
 	}
 	return vector
+}
+
+// listEndIDs yields the entries of ComputeStateVector, with the highest client first.
+func (u Update) listEndIDs(yield func(ID) bool) {
+	for runs := range groupByClient(u.Runs) {
+		end := ID{Client: runs[0].Client}
+		for ; len(runs) > 0 && runs[0].Clock == end.Clock; runs = runs[1:] {
+			end.Clock = runs[0].End()
+		}
+		if end.Clock > 0 && !yield(end) {
+			return
+		}
+	}
 }
 
 // AddOperations advances v by the operations of changes that follow it without a gap.
@@ -123,7 +139,7 @@ func (u Update) HasDependenciesOf(changes Update) bool {
 
 // Diff returns what a document with the given state vector may lack, which includes all deletions.
 func (u Update) Diff(vector StateVector) Update {
-	missing := Update{Deletions: u.Deletions}
+	missing := Update{slices.Grow([]Run(nil), max(0, len(u.Runs)-len(vector))), u.Deletions}
 	for _, run := range u.Runs {
 		clock := vector[run.Client]
 		if clock >= run.End() {
