@@ -91,8 +91,8 @@ type Recipients struct {
 
 // Broadcast sends frame to the object's sockets once the turn has committed. An
 // object's sockets are those addressed to it or to one of its descendants, so the
-// root's are all sockets of the room. Gateways do the fan-out: the cost to the room
-// does not depend on the number of sockets.
+// root's are all sockets of the room. Those of a Yjs document below it do not get frame.
+// Gateways do the fan-out: the cost to the room does not depend on the number of sockets.
 func (o Object) Broadcast(frame Frame) error {
 	return engine.Object(o).Broadcast(engine.Frame(frame))
 }

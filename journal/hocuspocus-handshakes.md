@@ -47,6 +47,7 @@ The room could remember the URL's token at the logout and refuse it. That was re
 
 ## Cost
 
+- An edit through a connection with four documents, in virtual time with its client and host: 3.5, 3.2 and 3.2 µs before, and 3.4, 3.4 and 3.6 µs after, with the same allocations.
 - A client with the framing of Hocuspocus must send a token message on a URL without a name, and a vector for every document but the connection's first. It must answer the room's vector to write to a deleted or restored document.
 - A provider's token is verified even if the URL has one: one more signature per document.
 - A provider of version 3 gets `onAuthenticationFailed` before each permanent notice, and no 3 s after a retryable close. It has no `authenticate()`.

@@ -46,3 +46,6 @@ The outcome is exactly that of a new client with the same token which makes that
 | Always require the vector | Rule 1, and so every job that follows the manual of 0.5.0 |
 | Keep a remnant of every deleted document, as a shard does after a forced recovery | Rule 2. Storage grows with every deletion, and the edit still reaches an erased room. |
 | A filter of bounded size, or one flag per shard | Rule 1, once it has filled up |
+
+A model tester has since shown both runs on real processes: a stale y-websocket provider after `erase`, and a job that sends one update and closes. They differ only in the close code and the timing, which either client is free to choose.
+Requiring the vector would trade a stale key that deletes nothing for the writes of every such job, which are lost unless it checks its close code.

@@ -21,7 +21,10 @@ a restore and `roomd delete` commit them together with the removal.
 
 **Cost.** 26 bytes per revoked subject and document, for ever, since the room does not know when the subject's tokens expire. The room's ID stays too.
 Deleting a subtree in a room with Yjs types reads the child names and one key of each object. A restore that replaces a room does so too, with at least one more request to its store.
-A cluster that is restored from a backup has only the revocations of that backup.
+
+**The limit.** A cluster that is restored from a backup has only the revocations of that backup. A later one is lost like any other write, and the cluster's state is the same as if it had never happened.
+The only way to refuse its token is to refuse every token from before the restore. A document could do that, but each such client would get the permanent 4403,
+and a token without `iat` would never work again. Replacing the signing key has that effect, when the operator chooses it.
 
 **Tests.** `TestRevocationOutlivesTheDeletionOfItsDocument`, `TestRevocationOfAnEarlierFormatOutlivesADeletion`, `TestRestoreAndDeletionKeepRevocations`,
 `TestRevocationOfAnEarlierFormatOutlivesTheDeletionOfAnUnloadedChild`, `TestRestoreAndDeletionKeepWhatOutlivesUnloadedDocuments`,

@@ -19,4 +19,11 @@ any child. Below format 6, the first selection by a tag in an activation instead
 **Cost.** A root that called `ListSockets(subject)` must call `ListSocketsOfSubject`, which reads all of the object's sockets.
 From format 6 on, a socket with a subject has two tags fewer.
 
+**The old call.** A ban from 0.5.0 that still calls `ListSockets(subject)` closes nothing, and gets no error. It cannot be told from a correct call for a tag that no socket has.
+
+| Option (reasoned, not built) | Why not |
+|---|---|
+| Fail if no socket has the tag, and one has that subject | A user named `staff` could fail each turn that lists the tag `staff`. Each empty result would also read all sockets. |
+| Rename the method, or give its tag a type | It breaks every correct program of 0.6.0 that passes a variable. A conversion makes the ban compile again, and TypeScript has no such check. |
+
 **Tests.** `TestSubjectSelectsNoSocketByTag`, `TestRootClosesTheDocumentSocketsOfASubject`.
