@@ -1,9 +1,24 @@
 import { CloseCode, CloseError, type Frame, type Handler, type RoomObject, type RoomTypes, type Socket } from "@roomd/server";
 import { TLSocketRoom, type SessionStateSnapshot } from "@tldraw/sync-core";
 import { createTLSchema, type TLRecord } from "@tldraw/tlschema";
+import { PushLimits } from "./limits.js";
 import { DocumentStorage } from "./storage.js";
 
 const schema = createTLSchema();
+const documentTypeNames = Object.values(schema.types).flatMap(({ scope, typeName }) => (scope === "document" ? [typeName] : []));
+const schemaText = JSON.stringify(schema.serialize());
+
+/** The fields of a client's message that this file reads. */
+interface Message {
+  type: string;
+  schema?: unknown;
+  diff?: Record<string, [operation: string]>;
+  presence?: unknown;
+}
+
+/** Omits the fields of a presence record that change with each movement, and that the next one corrects. */
+const describeSession = ({ presenceRecord }: SessionStateSnapshot) =>
+  JSON.stringify(presenceRecord && { ...presenceRecord, cursor: null, camera: null, screenBounds: null, lastActivityTimestamp: null });
 
 /** The part of tldraw's internal room with which a turn finishes all its work, instead of leaving some to timers. */
 interface InternalRoom {
@@ -21,12 +36,20 @@ class Drawing implements Handler {
   #room: RoomObject;
   readonly #sync: TLSocketRoom<TLRecord>;
   readonly #internal: InternalRoom;
-  /** The sessions whose attachment has their presence record. Without one, a resumed session would ignore its cursor. */
-  readonly #savedSessions = new Set<string>();
+  readonly #storage: DocumentStorage;
+  /** The result of describeSession for each session's attachment. */
+  readonly #savedSessions = new Map<string, string>();
+  #pushLimits: PushLimits | undefined;
+  /** Completes the reply to a connect message. */
+  #insertRecords: ((reply: string) => string) | undefined;
 
   constructor(room: RoomObject) {
     this.#room = room;
-    this.#sync = new TLSocketRoom({ schema, storage: new DocumentStorage(() => this.#room.storage), clientTimeout: Infinity });
+    this.#storage = new DocumentStorage(() => this.#room.storage);
+    const admitRecord = ({ prev, next }: { prev: TLRecord | null; next: TLRecord | null }) =>
+      next === null || this.#pushLimits!.admitRecord(prev, next) ? (next ?? prev) : null;
+    const authorizeRecord = Object.fromEntries(documentTypeNames.map((name) => [name, admitRecord]));
+    this.#sync = new TLSocketRoom({ schema, storage: this.#storage, clientTimeout: Infinity, authorizeRecord });
     this.#internal = this.#sync["room"] as InternalRoom;
     for (const socket of room.listSockets()) this.#addSession(socket);
   }
@@ -35,14 +58,14 @@ class Drawing implements Handler {
     const sessionId = socket.id;
     const connection = {
       readyState: 1,
-      send: (data: string) => this.#room.getSocket(sessionId)?.send(data),
+      send: (data: string) => this.#room.getSocket(sessionId)?.send(this.#insertRecords?.(data) ?? data),
       close: (code?: number, reason?: string) => this.#room.getSocket(sessionId)?.close(code, reason),
     };
     const attachment = socket.getAttachmentText();
     if (!attachment) return this.#sync.handleSocketConnect({ sessionId, socket: connection });
     const snapshot = JSON.parse(attachment) as SessionStateSnapshot;
     this.#sync.handleSocketResume({ sessionId, socket: connection, snapshot });
-    if (snapshot.presenceRecord) this.#savedSessions.add(sessionId);
+    this.#savedSessions.set(sessionId, describeSession(snapshot));
   }
 
   /** Sends what tldraw would delay, so that it commits with the edit. */
@@ -60,13 +83,41 @@ class Drawing implements Handler {
 
   async onFrame(room: RoomObject, socket: Socket, frame: Frame) {
     this.#room = room;
-    const message = joinChunks(room, socket, frame);
-    if (message === undefined) return;
-    await this.#internal.handleMessage(socket.id, JSON.parse(message));
+    const text = joinChunks(room, socket, frame);
+    if (text === undefined) return;
+    const message = JSON.parse(text) as Message;
+    await (message.type === "connect" ? this.#handleConnect(socket, message) : this.#handlePush(socket, message, text));
     this.#flushSessions();
-    const snapshot = this.#savedSessions.has(socket.id) ? null : this.#sync.getSessionSnapshot(socket.id);
-    if (snapshot) socket.setAttachment(JSON.stringify(snapshot));
-    if (snapshot?.presenceRecord) this.#savedSessions.add(socket.id);
+    if (message.type === "connect" || message.presence) this.#saveSession(socket);
+  }
+
+  /** A client with the same schema needs no migration, so its reply gets the stored text in place of one placeholder record. */
+  async #handleConnect(socket: Socket, message: Message) {
+    if (JSON.stringify(message.schema) === schemaText) {
+      this.#storage.encodeRecords = (members) => {
+        const id = crypto.randomUUID();
+        this.#insertRecords = (reply) => reply.replace(`"${id}":["put",null]`, () => members);
+        return { [id]: null as unknown as TLRecord };
+      };
+    }
+    await this.#internal.handleMessage(socket.id, message);
+    this.#storage.encodeRecords = this.#insertRecords = undefined;
+  }
+
+  /** tldraw makes the page undo what the room has refused. The custom message tells its user. */
+  async #handlePush(socket: Socket, message: Message, text: string) {
+    const limits = (this.#pushLimits = message.diff && new PushLimits(this.#room, text));
+    if (limits && !limits.admitPush(message.diff!)) message.diff = {};
+    await this.#internal.handleMessage(socket.id, message);
+    if (limits?.refusal) this.#sync.sendCustomMessage(socket.id, { refusal: limits.refusal });
+  }
+
+  /** A client sends only the changes of its presence, so a resumed session needs the record that they apply to. */
+  #saveSession(socket: Socket) {
+    const snapshot = this.#sync.getSessionSnapshot(socket.id);
+    if (!snapshot || describeSession(snapshot) === this.#savedSessions.get(socket.id)) return;
+    socket.setAttachment(JSON.stringify(snapshot));
+    this.#savedSessions.set(socket.id, describeSession(snapshot));
   }
 
   onClose(room: RoomObject, socket: Socket) {
