@@ -68,7 +68,7 @@ func runWithCluster(m *testing.M) error {
 		if node.Role != protocol.RoleGateway {
 			return nil
 		}
-		return []string{"--allow-anonymous", "--jwt-secret-file", getSecretPath()}
+		return []string{"--allow-anonymous", "--compression", "--jwt-secret-file", getSecretPath()}
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
 	defer cancel()

@@ -123,6 +123,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [The cost of a whiteboard edit and join](whiteboard-encoding.md)
 - [Client TLS, and memory under bad clients](client-tls.md)
 - [Client tokens](client-tokens.md)
+- [Three defaults of a gateway](safe-defaults.md)
 - [Several Hocuspocus documents on one connection](shared-connections.md)
 - [What opens a Hocuspocus document](hocuspocus-handshakes.md)
 - [Rotation without closes, and rebalancing gateways](rotation.md)

@@ -1,4 +1,5 @@
 # "hot-room", in which every client offers permessage-deflate.
+# Gateways that the benchmark does not start need --compression.
 name: hot-room-compressed
 warmup: 2s
 duration: 10s

@@ -1,4 +1,5 @@
 # Boards of JSON shapes, with frequent joins, in which every client offers permessage-deflate.
+# Gateways that the benchmark does not start need --compression.
 name: json-boards
 warmup: 2s
 duration: 10s

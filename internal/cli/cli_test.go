@@ -112,15 +112,15 @@ func TestInvalidCommandLines(t *testing.T) {
 	t.Setenv("ROOMD_CONFIG", writeConfigFile(t, fmt.Sprintf(
 		"listen: 127.0.0.1:%d\ncontrollers: 127.0.0.1:%d\ndev: {base-port: %d, controllers: 1}", basePort, basePort+1, basePort)))
 	for commandLine, expected := range map[string]string{
-		"statsu":                              "Did you mean this?",
-		"drain":                               "missing argument HOST",
-		"store":                               "--data-dir is required",
-		"host --log-format=xml":               `--log-format: invalid value "xml"`,
-		"gateway --max-frame-size=1GB":        "--max-frame-size is 1000000000",
-		"dev --gateways=1001":                 "--gateways is 1001; expected 1 to 1000",
-		"dev --hosts=0":                       "--hosts is 0",
-		"dev --base-port=65400":               "--base-port is 65400",
-		"status --data-dir=x --controllers=y": "pass only one",
+		"statsu":                "Did you mean this?",
+		"drain":                 "missing argument HOST",
+		"store":                 "--data-dir is required",
+		"host --log-format=xml": `--log-format: invalid value "xml"`,
+		"gateway --allow-anonymous --max-frame-size=1GB": "--max-frame-size is 1000000000",
+		"dev --gateways=1001":                            "--gateways is 1001; expected 1 to 1000",
+		"dev --hosts=0":                                  "--hosts is 0",
+		"dev --base-port=65400":                          "--base-port is 65400",
+		"status --data-dir=x --controllers=y":            "pass only one",
 	} {
 		requireUsageError(t, expected, strings.Fields(commandLine)...)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -12,6 +13,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/gateway"
 	"github.com/mabrook-studio/roomd/internal/gateway/auth"
 	"github.com/mabrook-studio/roomd/internal/link/credentials"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 const keyFlagNames = "--jwt-secret-file, --jwt-public-key-file or --jwks-url"
@@ -22,6 +24,7 @@ type clientAccessSettings struct {
 	secretPaths, publicKeyPaths []string
 	jwksURL                     string
 	origins, proxies            []string
+	closesExpiredSockets        bool
 	policy                      auth.Policy
 }
 
@@ -35,6 +38,8 @@ func (s *clientAccessSettings) addFlags(command *cobra.Command) {
 	flags.StringVar(&s.policy.Issuer, "jwt-issuer", "", "`value` that a token must have as \"iss\"")
 	flags.StringVar(&s.policy.Audience, "jwt-audience", "", "`value` that a token must have in \"aud\"")
 	flags.BoolVar(&s.policy.AllowsAnonymous, "allow-anonymous", false, "admit clients without a token to every room")
+	flags.BoolVar(&s.closesExpiredSockets, "close-expired-sockets", true,
+		"close a socket when its token expires, even if its client cannot be asked for a new one")
 	flags.StringSliceVar(&s.origins, "allowed-origins", nil,
 		"`origins` of the pages that may connect, such as https://*.example.com (default any if a token is required, else the gateway's own and loopback)")
 	flags.StringSliceVar(&s.proxies, "trusted-proxies", nil, "`addresses` or CIDR ranges of the load balancers that send a PROXY protocol header")
@@ -49,7 +54,7 @@ func (s *clientAccessSettings) completeConfig(ctx context.Context, watcher *file
 	if err := s.resolveOrigins(config.ListenAddress); err != nil {
 		return err
 	}
-	config.Authorize = s.policy.Authorize
+	config.Authorize, config.KeepExpiredSockets = s.policy.Authorize, !s.closesExpiredSockets
 	if config.TrustedProxies, err = parseTrustedProxies(s.proxies); err != nil {
 		return err
 	}
@@ -70,11 +75,8 @@ func (s *clientAccessSettings) loadKeys(ctx context.Context, watcher *filewatch.
 		policy.FindKey, err = auth.FetchKeySet(ctx, s.jwksURL, config.Logger)
 	case policy.Issuer != "" || policy.Audience != "":
 		return newUsageError("--jwt-issuer and --jwt-audience need %s", keyFlagNames)
-	case policy.AllowsAnonymous:
-	case !isLoopback(config.ListenAddress):
-		return newUsageError("%s is not a loopback address, so authenticate clients with %s, or pass --allow-anonymous", config.ListenAddress, keyFlagNames)
-	case len(s.proxies) > 0:
-		return newUsageError("--trusted-proxies admits remote clients, so authenticate them with %s, or pass --allow-anonymous", keyFlagNames)
+	case !policy.AllowsAnonymous: // Even a loopback address can be behind a reverse proxy.
+		return newUsageError("authenticate clients with %s, or pass --allow-anonymous", keyFlagNames)
 	}
 	if err != nil {
 		return fmt.Errorf("--%s: %w", flagName, err)
@@ -134,4 +136,20 @@ func parseTrustedProxies(texts []string) (prefixes []netip.Prefix, _ error) {
 		prefixes = append(prefixes, prefix)
 	}
 	return prefixes, nil
+}
+
+// hasClientAccessSettings reports whether a gateway with args, in this environment, has a key or can have remote clients.
+// It also holds for invalid settings, which that gateway reports itself.
+func hasClientAccessSettings(root *cobra.Command, args []string) bool {
+	command, _, err := root.Find([]string{string(protocol.RoleGateway)})
+	if err != nil || command.ParseFlags(args) != nil || applySettings(command) != nil {
+		return true
+	}
+	isSet := func(name string) bool {
+		flag := command.Flag(name)
+		return flag.Value.String() != flag.DefValue
+	}
+	listen := command.Flag("listen") // Only args can replace the address that "dev" passes.
+	return command.Flag("allow-anonymous").Changed || isOnCommandLine(listen) && !isLoopback(listen.Value.String()) ||
+		slices.ContainsFunc([]string{"jwt-secret-file", "jwt-public-key-file", "jwks-url", "trusted-proxies"}, isSet)
 }

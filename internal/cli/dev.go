@@ -130,6 +130,7 @@ func (c *devCommand) completeConfig() (err error) {
 		}
 		return slices.Concat(directoryFlags, sharedFlags, *c.roleFlags[node.Role])
 	}
+	c.config.HasClientAccessSettings = hasClientAccessSettings(c.Root(), slices.Concat(sharedFlags, *c.roleFlags[protocol.RoleGateway]))
 	c.config.RestartOnExit = !c.isRestartDisabled
 	newLogger := func(output io.Writer) *slog.Logger { return slog.New(slog.NewTextHandler(output, nil)) }
 	c.config.Logger = newLogger(startLogQueue(c.Command, newLogger))

@@ -13,6 +13,7 @@ import (
 	"unicode"
 
 	"github.com/golang-jwt/jwt/v5"
+	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -107,4 +108,26 @@ func TestIssuedTokenHasItsIssueTime(t *testing.T) {
 	_, _, err = jwt.NewParser().ParseUnverified(token, &claims)
 	require.NoError(t, err)
 	require.Equal(t, jwt.NewNumericDate(claims.ExpiresAt.Add(-time.Hour)), claims.IssuedAt)
+}
+
+func TestDevAdmitsAnonymousClientsOnlyToLocalGatewaysWithoutAKey(t *testing.T) {
+	configPath := filepath.Join(t.TempDir(), "roomd.yaml")
+	require.NoError(t, os.WriteFile(configPath, []byte("gateway: {jwks-url: 'https://issuer.test/keys'}"), 0o600))
+	hasSettings := func(args string) bool {
+		root := &cobra.Command{Use: "roomd"}
+		root.PersistentFlags().String(configFlag, "", "")
+		root.AddCommand(newGatewayCommand())
+		return hasClientAccessSettings(root, strings.Fields(args))
+	}
+	for _, args := range []string{"", "--log-level debug --compression", "--listen=127.0.0.2:80"} {
+		require.False(t, hasSettings(args), args)
+	}
+	for _, args := range []string{
+		"--jwt-secret-file secret", "--jwt-public-key-file=key", "--config " + configPath,
+		"--trusted-proxies=10.0.0.1", "--listen=:80", "--allow-anonymous=false", "--unknown",
+	} {
+		require.True(t, hasSettings(args), args)
+	}
+	t.Setenv("ROOMD_JWT_SECRET_FILE", "secret")
+	require.True(t, hasSettings(""))
 }

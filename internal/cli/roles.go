@@ -71,9 +71,8 @@ func newGatewayCommand() *cobra.Command {
 			"or for which a gateway keeps its sockets after a handover (default 10m)")
 	flags.StringVar(&c.handover.directory, "handover-dir", "",
 		"private `directory` through which a new gateway process on this machine takes over the listeners of the running one (default off)")
-	flags.BoolVar(&config.CloseExpiredSockets, "close-expired-sockets", false,
-		"close a socket when its token expires, even if its client cannot be asked for a new one")
-	flags.BoolVar(&config.DisableCompression, "disable-compression", false, "decline every client's offer of permessage-deflate")
+	flags.BoolVar(&config.Compression, "compression", false,
+		"accept offers of permessage-deflate; unsafe if a message mixes secrets with other users' text")
 	flags.Var(newDurationValue(&config.FanoutDelay), "fanout-delay", "time for which a busy room's output may wait, so that its packets delay other rooms less; at most 1s")
 	return c.Command
 }

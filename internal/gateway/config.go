@@ -78,11 +78,13 @@ type Config struct {
 	// for other rooms. Only a standing queue delays its output for longer.
 	FanoutDelay time.Duration
 
-	// DisableCompression declines every offer of permessage-deflate.
-	DisableCompression bool
+	// Compression accepts offers of permessage-deflate, which shrinks a board of JSON to a quarter. It is off by default, because the size
+	// of a compressed message can reveal a secret in it, and some clients fail on it. Turn it on if bandwidth
+	// matters and neither applies. See journal/safe-defaults.md.
+	Compression bool
 
-	// CloseExpiredSockets closes a socket when its token expires, even if its client cannot be asked for another.
-	CloseExpiredSockets bool
+	// KeepExpiredSockets leaves a socket open after its token has expired, if its client cannot be asked for another.
+	KeepExpiredSockets bool
 
 	// TLS, if set, secures every client connection.
 	TLS *tls.Config

@@ -31,7 +31,7 @@ func TestInflatedMessagesKeepTheirOrderAndPrecedeEveryEnd(t *testing.T) {
 		"lost connection": {func(_ *cluster, alice *client) { alice.Abort() }, "close 1006"},
 		"drain":           {func(c *cluster, _ *client) { c.getStream(testRoom).sockets.sockets[0].beginDrain(closeDraining) }, "close 1012"},
 	} {
-		c := startCluster(t, Config{})
+		c := startCluster(t, Config{Compression: true})
 		alice := c.openCompressingSocket(testRoom)
 		c.process.ComputeLatency = simenv.Latency{Min: 200 * time.Millisecond, Max: 300 * time.Millisecond}
 		messages := []string{"a", generateJSON(1, 100_000), "b", "", strings.Repeat("c", 1<<20), generateJSON(2, 5_000), generateJSON(3, 40_000)}
@@ -47,7 +47,7 @@ func TestInflatedMessagesKeepTheirOrderAndPrecedeEveryEnd(t *testing.T) {
 
 func TestSizeLimitCountsInflatedBytes(t *testing.T) {
 	for _, limit := range []int{100, 5_000, 200_000} {
-		c := startCluster(t, Config{MaxFrameSize: limit})
+		c := startCluster(t, Config{Compression: true, MaxFrameSize: limit})
 		alice := c.openCompressingSocket(testRoom)
 		alice.Send(generateRandomBytes(limit), true)
 		alice.sendText(strings.Repeat("a", limit), strings.Repeat("a", limit+1), "later")
@@ -59,7 +59,7 @@ func TestSizeLimitCountsInflatedBytes(t *testing.T) {
 }
 
 func TestInflatedTextMustBeUTF8(t *testing.T) {
-	c := startCluster(t, Config{})
+	c := startCluster(t, Config{Compression: true})
 	for _, size := range []int{10, 100_000} {
 		alice := c.openCompressingSocket(testRoom)
 		alice.sendText(generateJSON(1, size) + "\xff")
@@ -68,14 +68,14 @@ func TestInflatedTextMustBeUTF8(t *testing.T) {
 }
 
 func TestCompressedMessageNeedsNegotiation(t *testing.T) {
-	c := startCluster(t, Config{DisableCompression: true})
+	c := startCluster(t, Config{})
 	alice := c.openCompressingSocket(testRoom)
 	alice.Conn().Write(encodeBomb(1))
 	c.expectClose(alice, protocol.CloseProtocolError, "")
 }
 
 func TestBombDelaysNoOtherSocketAndReservesLittle(t *testing.T) {
-	c := startCluster(t, Config{})
+	c := startCluster(t, Config{Compression: true})
 	attacker, alice := c.openCompressingSocket("large/a"), c.openCompressingSocket("large/a")
 	c.process.ComputeLatency = simenv.Latency{Min: time.Second, Max: time.Second}
 	attacker.Conn().Write(encodeBomb(200))
@@ -90,7 +90,7 @@ func TestBombDelaysNoOtherSocketAndReservesLittle(t *testing.T) {
 
 func TestLargeInflatedMessagesWaitForTheirBudget(t *testing.T) {
 	const mebibyteCount, socketCount = 5, 3
-	c := startCluster(t, Config{LargeMessageLimit: 2 << 20, InputLimit: 1 << 30, RoomInputLimit: 100 << 20})
+	c := startCluster(t, Config{Compression: true, LargeMessageLimit: 2 << 20, InputLimit: 1 << 30, RoomInputLimit: 100 << 20})
 	var clients []*client
 	for range socketCount {
 		clients = append(clients, c.openCompressingSocket("large/a"))
@@ -112,7 +112,7 @@ func TestLargeInflatedMessagesWaitForTheirBudget(t *testing.T) {
 func TestInputLimitsCountInflatedBytes(t *testing.T) {
 	const roomLimit, socketCount, messageCount = 100_000, 30, 4
 	for _, size := range []int{15_000, 60_000} {
-		c := startCluster(t, Config{MaxFrameSize: 60_000, RoomInputLimit: roomLimit, RoomReassemblyLimit: 100_000})
+		c := startCluster(t, Config{Compression: true, MaxFrameSize: 60_000, RoomInputLimit: roomLimit, RoomReassemblyLimit: 100_000})
 		var clients []*client
 		for range socketCount {
 			clients = append(clients, c.openCompressingSocket(testRoom))

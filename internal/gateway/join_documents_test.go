@@ -99,7 +99,7 @@ func (a *attachment) closeFirstSocket(code protocol.CloseCode) {
 
 func TestEachDocumentGetsItsOwnMessagesInOrder(t *testing.T) {
 	for _, offersCompression := range []bool{false, true} {
-		c := startDocumentCluster(t, Config{})
+		c := startDocumentCluster(t, Config{Compression: true})
 		client := c.openDocuments(6, offersCompression)
 		expected := map[int][]string{}
 		for number := range 120 {

@@ -27,7 +27,7 @@ type socketCompression struct {
 
 // negotiateCompression sets c.window from the request's offer of permessage-deflate, and returns the answer to that.
 func (c *httpConn) negotiateCompression() (extensions string) {
-	if !c.worker.config.DisableCompression && !losesCompressedOutput(c.request.UserAgent()) {
+	if c.worker.config.Compression && !losesCompressedOutput(c.request.UserAgent()) {
 		c.window, extensions = deflate.Negotiate(c.request.Header)
 	}
 	return extensions

@@ -59,7 +59,7 @@ func (c *cluster) getCompressionInputBytes() int {
 func TestCompressedOutputKeepsItsOrderForEveryKindOfSocket(t *testing.T) {
 	// The small limit shrinks fragments, and prevents prefetching.
 	for _, outputLimit := range []int{0, 8 << 20} {
-		c := startCluster(t, Config{OutputLimit: outputLimit})
+		c := startCluster(t, Config{Compression: true, OutputLimit: outputLimit})
 		c.process.ComputeLatency = simenv.Latency{Min: time.Millisecond, Max: 20 * time.Millisecond}
 		session := c.openOfferingSocket(testRoom, subprotocol.Name, deflate.BrowserOffer)
 		clients := []*client{
@@ -97,7 +97,7 @@ func TestCompressedOutputKeepsItsOrderForEveryKindOfSocket(t *testing.T) {
 
 func TestSharedOutputIsCompressedOnce(t *testing.T) {
 	const socketCount, size = 10, 100_000
-	c := startCluster(t, Config{})
+	c := startCluster(t, Config{Compression: true})
 	var clients []*client
 	for index := range socketCount {
 		clients = append(clients, c.openOfferingSocket(testRoom, []string{"", subprotocol.Name}[index%2], deflate.BrowserOffer))
@@ -126,10 +126,10 @@ func TestOutputIsNotCompressedWithoutAGain(t *testing.T) {
 		offer, payload string
 		inputBytes     int
 	}{
-		"no offer":       {Config{}, "x-other", generateJSON(1, 20_000), 0},
-		"disabled":       {Config{DisableCompression: true}, deflate.BrowserOffer, generateJSON(1, 20_000), 0},
-		"small":          {Config{}, deflate.BrowserOffer, generateJSON(1, 500), 0},
-		"incompressible": {Config{}, deflate.BrowserOffer, string(generateRandomBytes(20_000)), 20_000},
+		"no offer":       {Config{Compression: true}, "x-other", generateJSON(1, 20_000), 0},
+		"disabled":       {Config{}, deflate.BrowserOffer, generateJSON(1, 20_000), 0},
+		"small":          {Config{Compression: true}, deflate.BrowserOffer, generateJSON(1, 500), 0},
+		"incompressible": {Config{Compression: true}, deflate.BrowserOffer, string(generateRandomBytes(20_000)), 20_000},
 	} {
 		c := startCluster(t, test.config)
 		alice := c.openOfferingSocket(testRoom, "", test.offer)
@@ -143,7 +143,7 @@ func TestOutputIsNotCompressedWithoutAGain(t *testing.T) {
 }
 
 func TestOfferOfNodesBuiltInWebSocketIsDeclined(t *testing.T) {
-	c := startCluster(t, Config{})
+	c := startCluster(t, Config{Compression: true})
 	for userAgent, isAccepted := range map[string]bool{"node": false, "undici": false, "Mozilla/5.0": true, "nodes": true} {
 		fields := "\r\nUser-Agent: " + userAgent + "\r\n" + deflate.HeaderName + ": " + deflate.BrowserOffer + "\r\n\r\n"
 		response := c.sendRaw(strings.Replace(upgradeHead, "\r\n\r\n", fields, 1)).received
@@ -153,7 +153,7 @@ func TestOfferOfNodesBuiltInWebSocketIsDeclined(t *testing.T) {
 }
 
 func TestQueuedMessagesAreCompressedConcurrently(t *testing.T) {
-	c := startCluster(t, Config{})
+	c := startCluster(t, Config{Compression: true})
 	alice := c.openCompressingSocket(testRoom)
 	c.process.ComputeLatency = simenv.Latency{Min: time.Second, Max: time.Second}
 	c.host.getLastAttachment().sendOutputs(newBroadcast(generateJSON(1, 10_000)), newBroadcast(generateJSON(2, 10_000)))
@@ -162,7 +162,7 @@ func TestQueuedMessagesAreCompressedConcurrently(t *testing.T) {
 }
 
 func TestWaitForCompressionMakesNoSlowReader(t *testing.T) {
-	c := startCluster(t, Config{SocketOutputLimit: 400_000})
+	c := startCluster(t, Config{Compression: true, SocketOutputLimit: 400_000})
 	alice := c.openCompressingSocket(testRoom)
 	c.process.ComputeLatency = simenv.Latency{Min: time.Second, Max: time.Second}
 	expected := []string{generateJSON(1, 200_000), generateJSON(2, 150_000), generateJSON(3, 100_000)}
@@ -175,7 +175,7 @@ func TestWaitForCompressionMakesNoSlowReader(t *testing.T) {
 }
 
 func TestMessageThatHasBegunUncompressedStaysUncompressed(t *testing.T) {
-	c := startCluster(t, Config{SocketOutputLimit: 400_000})
+	c := startCluster(t, Config{Compression: true, SocketOutputLimit: 400_000})
 	alice, payload := c.openCompressingSocket(testRoom), generateJSON(1, 350_000)
 	alice.Conn().SetReadPaused(true)
 	c.host.getLastAttachment().sendOutputs(newBroadcast(payload))
@@ -187,7 +187,7 @@ func TestMessageThatHasBegunUncompressedStaysUncompressed(t *testing.T) {
 }
 
 func TestSocketCanEndWhileItsOutputIsCompressed(t *testing.T) {
-	c := startCluster(t, Config{})
+	c := startCluster(t, Config{Compression: true})
 	leaving, downloading, staying := c.openCompressingSocket(testRoom), c.openCompressingSocket(testRoom), c.openCompressingSocket(testRoom)
 	c.process.ComputeLatency = simenv.Latency{Min: time.Second, Max: time.Second}
 	a := c.host.getLastAttachment()

@@ -85,7 +85,7 @@ func (c *httpConn) applyToken(s *socket) {
 	if c.tokenSearch != nil && len(request.Claims) > 0 { // A gateway without a key leaves tokens to the application.
 		state.unredactedToken = c.tokenSearch.token
 	}
-	if state.channel == channelNone && state.unredactedToken == "" && (!w.config.CloseExpiredSockets || request.TokenLifetime == 0) {
+	if state.channel == channelNone && state.unredactedToken == "" && (w.config.KeepExpiredSockets || request.TokenLifetime == 0) {
 		return
 	}
 	if state.channel != channelNone && c.settings.HandlesTokens {
@@ -99,7 +99,7 @@ func (c *httpConn) applyToken(s *socket) {
 func (s *socket) setTokenLifetime(verificationTime env.Instant, lifetime time.Duration) {
 	t, w := s.token, s.stream.worker
 	t.stopTimer()
-	if lifetime != 0 && (t.isAskable || w.config.CloseExpiredSockets) {
+	if lifetime != 0 && (t.isAskable || !w.config.KeepExpiredSockets) {
 		t.expiryTime = verificationTime.Add(lifetime)
 		s.scheduleTokenCheck()
 	}

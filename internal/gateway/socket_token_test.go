@@ -120,9 +120,9 @@ func TestExpiryEndsOnlyItsOwnDocument(t *testing.T) {
 	assert.False(t, slices.ContainsFunc(refresh.Request.Header, func(field protocol.HeaderField) bool { return field.Name == "Authorization" }))
 }
 
-func TestSocketThatCannotBeAskedClosesOnlyWithCloseExpiredSockets(t *testing.T) {
+func TestSocketThatCannotBeAskedClosesAtItsExpiryUnlessKept(t *testing.T) {
 	for _, closesExpired := range []bool{false, true} {
-		c := startDocumentCluster(t, Config{CloseExpiredSockets: closesExpired})
+		c := startDocumentCluster(t, Config{KeepExpiredSockets: !closesExpired})
 		query := "?token=" + signClaims(t, nil)
 		anonymous, clients := c.openSocket(testRoom), []*client{c.openSocket(testRoom + query), c.openAndSend("document/a"+query, "text")}
 		clients[1].Send([]byte{0, 0, 1, 0}, true)

@@ -10,7 +10,7 @@ import { WebsocketProvider } from "y-websocket";
 import * as Y from "yjs";
 import { Cluster, waitUntil } from "../../sdk/js/test/cluster.js";
 
-const clusterOptions = { mainPackage: "./yjs/test/server", acceptsTokens: true };
+const clusterOptions = { mainPackage: "./yjs/test/server", acceptsTokens: true, gatewayFlags: ["--compression"] };
 const cluster = new Cluster();
 before(() => cluster.startNodes(clusterOptions));
 after(() => cluster.stopNodes());

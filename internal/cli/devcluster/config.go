@@ -31,6 +31,8 @@ type Config struct {
 	RestartOnExit bool
 	// CredentialsDirectory, if set, makes every link use TLS.
 	CredentialsDirectory string
+	// HasClientAccessSettings omits the gateways' --allow-anonymous, which would make the tokens of a key optional.
+	HasClientAccessSettings bool
 	// PrepareDirectory, if set, runs once the launcher has DataDirectory to itself, before any node starts.
 	PrepareDirectory func() error
 	// ExtraArgs, if set, returns flags to append to a node's command line.

@@ -103,6 +103,9 @@ func (c *Cluster) buildArgs(binary string, node Node) []string {
 	if node.Role == protocol.RoleGateway {
 		// The default assumes a machine per gateway.
 		args = append(args, "--loops", strconv.Itoa(max(gatewayLoopCount/c.config.GatewayCount, 1)))
+		if !c.config.HasClientAccessSettings {
+			args = append(args, "--allow-anonymous")
+		}
 	}
 	if c.config.ExtraArgs != nil {
 		args = append(args, c.config.ExtraArgs(node)...)

@@ -112,6 +112,10 @@ func (b *benchmark) runOnNewCluster(ctx context.Context, directory string) (*run
 		t.faultFilePath = filepath.Join(directory, "faults.json")
 		addRoleArgs(&config, protocol.RoleStore, "--"+faultfile.Flag, t.faultFilePath)
 	}
+	// The workload decides which clients offer compression. A --binary of release 0.6.0 would refuse the flag.
+	if err := os.Setenv("ROOMD_COMPRESSION", "true"); err != nil {
+		return nil, err
+	}
 	if b.settings.usesTLS {
 		if t.authorityPEM, err = enableTLS(&config); err != nil {
 			return nil, err

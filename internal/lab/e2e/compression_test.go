@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/lab/workload"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
 // meteredConn counts the bytes that a client receives.
@@ -48,7 +49,7 @@ func downloadEntries(t *testing.T, roomURL string, offersCompression bool) (entr
 
 func TestCompressedBoardTakesAThirdOfItsSize(t *testing.T) {
 	t.Parallel()
-	gatewayURL := startCluster(t).GetManifest().ListGatewayURLs()[0]
+	gatewayURL := startCluster(t, withFlags(flagsByRole{protocol.RoleGateway: "--compression"})).GetManifest().ListGatewayURLs()[0]
 	for _, shapeCount := range []int{40, 250, 2_500} {
 		room, random := fmt.Sprint("whiteboard/shapes-", shapeCount), rand.New(rand.NewPCG(1, 2))
 		writer := joinRoom(t, gatewayURL, room)

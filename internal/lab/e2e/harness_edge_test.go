@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -54,11 +55,12 @@ func startEdgeCluster(t *testing.T, gatewayFlags ...string) *edgeCluster {
 	binary := linkBinary(t, edgeBinaryName)
 	cluster := startCluster(t, func(config *devcluster.Config) {
 		config.Binary, config.GatewayCount, config.HostCount, config.ControllerCount = binary, 1, 1, 1
+		config.HasClientAccessSettings = slices.ContainsFunc(gatewayFlags, func(flag string) bool { return strings.HasPrefix(flag, "--jw") })
 		config.ExtraArgs = func(node devcluster.Node) []string {
 			if node.Role != protocol.RoleGateway {
 				return nil
 			}
-			return append([]string{"--loops=3", "--log-level=debug"}, gatewayFlags...)
+			return append([]string{"--loops=3", "--log-level=debug", "--compression"}, gatewayFlags...)
 		}
 	})
 	return &edgeCluster{testCluster: cluster, gateway: cluster.GetManifest().ListNodes(protocol.RoleGateway)[0]}

@@ -32,6 +32,8 @@ func TestNegotiate(t *testing.T) {
 		{"8 bits", []string{name + "; server_max_window_bits=8"}, SmallWindow, accepted + "; server_max_window_bits=8"},
 		{"after another extension", []string{"x-webkit-deflate-frame, " + name}, FullWindow, accepted},
 		{"after an invalid offer", []string{name + "; server_max_window_bits=7", name}, FullWindow, accepted},
+		{"Netty", []string{name + ";client_max_window_bits,deflate-frame,x-webkit-deflate-frame"}, NoWindow, ""},
+		{"Netty without context takeover", []string{name + ";client_no_context_takeover,deflate-frame"}, FullWindow, accepted},
 		{"no offer", nil, NoWindow, ""},
 		{"another extension", []string{"x-webkit-deflate-frame"}, NoWindow, ""},
 		{"16 bits", []string{name + "; server_max_window_bits=16"}, NoWindow, ""},

@@ -7,6 +7,7 @@ package deflate
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/gobwas/httphead"
@@ -34,9 +35,12 @@ const (
 // Negotiate accepts the first valid offer in the header of a request. It returns the window of the
 // server's messages and the value of the response's header, or zero values if there is no such offer.
 func Negotiate(requestHeader http.Header) (window Window, response string) {
-	for _, option := range parseOptions(requestHeader) {
+	options := parseOptions(requestHeader)
+	// Netty also offers that draft. It fails the handshake if the response has client_no_context_takeover and its offer does not.
+	isNetty := slices.ContainsFunc(options, func(option httphead.Option) bool { return string(option.Name) == "deflate-frame" })
+	for _, option := range options {
 		var offer wsflate.Parameters
-		if string(option.Name) != wsflate.ExtensionName || offer.Parse(option) != nil {
+		if string(option.Name) != wsflate.ExtensionName || offer.Parse(option) != nil || isNetty && !offer.ClientNoContextTakeover {
 			continue
 		}
 		// The response omits client_max_window_bits, because an inflater has the full window anyway.

@@ -7,7 +7,7 @@ import WebSocket from "ws";
 import { Cluster } from "./cluster.js";
 
 const cluster = new Cluster();
-before(() => cluster.startNodes());
+before(() => cluster.startNodes({ gatewayFlags: ["--compression"] }));
 after(() => cluster.stopNodes());
 
 const generateJson = (count) => JSON.stringify(Array.from({ length: count }, (_, index) => ({ type: "note", text: "é€", index })));

@@ -19,7 +19,7 @@ before(async () => {
   await once(pageServer.listen(0, "127.0.0.1"), "listening");
   writeFileSync(secretPath, randomUUID());
   const gatewayFlags = [`--jwt-secret-file=${secretPath}`, "--allowed-origins=http://127.0.0.1:*", "--max-room-sockets=1"];
-  await cluster.startNodes({ gatewayFlags });
+  await cluster.startNodes({ gatewayFlags: [...gatewayFlags, "--compression"] });
   const [binary] = cluster.listNodes("gateway")[0].args;
   token = (await runCommand(binary, ["token", "--jwt-secret-file", secretPath, "--room-prefix=recorder/"])).stdout.trim();
   browser = await launchChromium();
