@@ -28,5 +28,11 @@ writer's user, fanotify for a whole file system `CAP_SYS_ADMIN`, and the `ETXTBS
 | Never load a file without a history | The first run then keeps its old secret, which may have leaked, until an operator acts. That is worse than the second run, whose prefix has at least 32 secret bytes and is replaced when the writer ends. |
 | Watch the parent, and the new directory as soon as it appears | It narrows the window, but `mkdir` and `open` can both precede the watch. |
 
-**Tests.** `TestTruncatedSecretIsNotReloaded`, `TestHalfWrittenNewSecretIsNotLoaded`, `TestHalfWrittenAuthorityBundleIsNotLoaded`, `internal/env/filewatch/writers_linux_test.go`,
+**Fourth fix.** A writer that died, or that stalled beyond that minute, still left its prefix in use. The manual's secrets do have an end marker: their final line break.
+If every secret in use has one, a secret that was written in place now needs one too. A file that is renamed into place, or that Kubernetes mounts, is exempt.
+
+Requiring the line break of every secret would also cover a node that starts with such a file. But each gateway whose secret comes from `kubectl create secret --from-literal` would then fail to start after the upgrade.
+Without a marker or a history, a prefix of 32 bytes is byte for byte a valid secret, so no rule can refuse only that.
+
+**Tests.** `TestSecretOfAWriterThatDiesIsNotLoaded`, `TestTruncatedSecretIsNotReloaded`, `TestHalfWrittenNewSecretIsNotLoaded`, `TestHalfWrittenAuthorityBundleIsNotLoaded`, `internal/env/filewatch/writers_linux_test.go`,
 `TestLinkIsVerifiedAgainWhenCredentialsChange` and `TestLinksCloseWhenTheirAuthorityIsRemoved`.

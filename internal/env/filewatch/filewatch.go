@@ -72,6 +72,17 @@ type Source[T any] struct {
 	Name  string
 	Read  func() ([]File, error)
 	Parse func([]File) (T, error)
+	// HasNoEndMarker says that the start of a valid file is valid too. A file whose writer has died then shows only by its
+	// missing final line break. So if every loaded file has one, a file that is written in place needs one too.
+	HasNoEndMarker bool
+}
+
+// writeState is what is known about the writers of a file.
+type writeState struct {
+	// hasWriter says that a writer has, or may have, the file open.
+	hasWriter bool
+	// isWrittenInPlace says that the file was not renamed into place, which by convention would make it complete.
+	isWrittenInPlace bool
 }
 
 // Watcher polls the sources of one process. It is safe for concurrent use.
@@ -185,13 +196,21 @@ func (p *poller[T]) pollFiles() {
 	p.watcher.recordResult(p.source.Name, err)
 }
 
-// checkWriters returns an error for the first changed file of the last read that a writer has not closed.
+// checkWriters returns an error for the first changed file of the last read that its writer may not have finished.
 func (p *poller[T]) checkWriters() (err error) {
 	for _, file := range p.lastFiles {
 		writers := p.watcher.getWriters()
 		writers.trackFile(file.Path)
-		if !slices.ContainsFunc(p.loadedFiles, file.isEqual) && writers.isBeingWritten(file.Path) {
+		if slices.ContainsFunc(p.loadedFiles, file.isEqual) {
+			continue
+		}
+		needsLineBreak := p.source.HasNoEndMarker && !slices.ContainsFunc(p.loadedFiles, File.lacksFinalLineBreak)
+		switch state := writers.getWriteState(file.Path); {
+		case state.hasWriter:
 			err = cmp.Or(err, fmt.Errorf("%s may still be open for writing; end its writer, or rename a complete file to that path", file.Path))
+		case needsLineBreak && state.isWrittenInPlace && file.lacksFinalLineBreak():
+			err = cmp.Or(err, fmt.Errorf("%s may be truncated, since it lacks the final line break of the files in use; "+
+				"add one, or rename a complete file to that path", file.Path))
 		}
 	}
 	return err
@@ -211,5 +230,7 @@ func (p *poller[T]) loadFiles(files []File) error {
 func (f File) isEqual(other File) bool {
 	return f.Path == other.Path && bytes.Equal(f.Content, other.Content)
 }
+
+func (f File) lacksFinalLineBreak() bool { return !bytes.HasSuffix(f.Content, []byte("\n")) }
 
 func areEqual(a, b []File) bool { return slices.EqualFunc(a, b, File.isEqual) }

@@ -7,6 +7,6 @@ func newWriterTracker() (*writerTracker, error) { return &writerTracker{}, nil }
 
 func (*writerTracker) trackFile(string) {}
 
-func (*writerTracker) isBeingWritten(string) bool { return false }
+func (*writerTracker) getWriteState(string) writeState { return writeState{} }
 
 func (*writerTracker) close() {}

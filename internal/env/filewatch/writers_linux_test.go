@@ -217,3 +217,28 @@ func TestPartialFileIsNotLoadedAfterAnOverflowOfTheEventQueue(t *testing.T) {
 		require.Equal(t, 23, getNumber())
 	})
 }
+
+// inotify merges the writer's open with that of the next reader, unless the events are read in between.
+func TestPartialFileIsNotLoadedIfItsOpenIsMergedWithThatOfAReader(t *testing.T) {
+	for _, isRemoved := range []bool{false, true} {
+		runAsEachUser(t, func(t *testing.T) {
+			_, path, getNumber := watchNumber(t, slog.New(slog.DiscardHandler))
+			if isRemoved {
+				require.NoError(t, os.Remove(path))
+				waitForPolls(3)
+			}
+			file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+			require.NoError(t, err)
+			_, err = os.ReadFile(path)
+			require.NoError(t, err)
+			waitForPolls(3)
+			_, err = file.WriteString("23")
+			require.NoError(t, err)
+			waitForPolls(100)
+			require.Equal(t, 1, getNumber(), "the partial file was loaded")
+			require.NoError(t, file.Close())
+			waitForPolls(2)
+			require.Equal(t, 23, getNumber())
+		})
+	}
+}

@@ -54,8 +54,9 @@ func WatchPublicKeys(watcher *filewatch.Watcher, paths []string) (jwt.Keyfunc, e
 
 func watchKeys[Key any](watcher *filewatch.Watcher, name string, paths []string, parseKey func(path string, content []byte) (Key, error)) (jwt.Keyfunc, error) {
 	var loaded jwt.VerificationKeySet
+	_, isSecret := any(*new(Key)).([]byte)
 	getKeys, err := filewatch.Watch(watcher, filewatch.Source[jwt.VerificationKeySet]{
-		Name: name,
+		Name: name, HasNoEndMarker: isSecret,
 		Read: func() ([]filewatch.File, error) { return filewatch.ReadFilesAndDirectories(paths...) },
 		Parse: func(files []filewatch.File) (set jwt.VerificationKeySet, _ error) {
 			for _, file := range files {
