@@ -253,3 +253,13 @@ func TestKeyVerifiesOnlyIfItsOperationsAllowThat(t *testing.T) {
 		assert.Equal(t, isAllowed, policy.checkToken(signWithKeyID("new")) == nil, operation)
 	}
 }
+
+func TestOptionalFieldsDoNotMakeAKeyUnusable(t *testing.T) {
+	for _, fields := range []string{`"x5t":"MDEyMw"`, `"x5t#S256":"MDEyMw"`, `"x5c":["MDEyMw=="]`, `"x5u":"http://issuer.test"`, `"kid":""`} {
+		entry := bytes.Replace(encodeKey("new"), []byte("}"), fmt.Appendf(nil, ",%s}", fields), 1)
+		fetchEntries := func() ([]json.RawMessage, error) { return []json.RawMessage{encodeKey("old"), entry}, nil }
+		policy := Policy{FindKey: must(startKeySet(t.Context(), fetchEntries, discardLogger))}
+		assert.NoError(t, policy.checkToken(signWithKeyID("new")), fields)
+		assert.ErrorIs(t, policy.checkToken(signWithKeyID("unpublished")), ErrUnavailable, fields)
+	}
+}

@@ -124,7 +124,7 @@ func (s *keySet) loadKeys() error {
 	}
 	var keys []jwkset.JWK
 	for index, entry := range entries {
-		key, err := jwkset.NewJWKFromRawJSON(entry, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{})
+		key, err := parseKeySetEntry(entry)
 		if err != nil {
 			s.logger.Warn("skipped an unusable key of the key set", "index", index, "error", err)
 		} else if allowsSignatures(key.Marshal()) && isSignatureKey(key.Key()) {
@@ -136,6 +136,16 @@ func (s *keySet) loadKeys() error {
 		return errors.New("the key set has no RSA, ECDSA or Ed25519 public key for signatures")
 	}
 	return nil
+}
+
+// parseKeySetEntry ignores the entry's certificate, which a gateway has no authority to verify, and which some issuers encode wrongly.
+func parseKeySetEntry(entry json.RawMessage) (jwkset.JWK, error) {
+	var fields jwkset.JWKMarshal
+	if err := json.Unmarshal(entry, &fields); err != nil {
+		return jwkset.JWK{}, err
+	}
+	fields.X5C, fields.X5T, fields.X5TS256, fields.X5U = nil, "", "", ""
+	return jwkset.NewJWKFromMarshal(fields, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{})
 }
 
 func allowsSignatures(metadata jwkset.JWKMarshal) bool {
@@ -186,10 +196,11 @@ func (s *keySet) findSigningKey(token *jwt.Token) (signingKey any, hasKeyID bool
 	signedText := token.Raw[:strings.LastIndexByte(token.Raw, '.')]
 	for _, key := range *s.keys.Load() {
 		metadata := key.Marshal()
-		if !slices.Contains([]string{"", token.Method.Alg()}, metadata.ALG.String()) || keyID != "" && keyID != metadata.KID {
+		isOtherKey := keyID != "" && metadata.KID != "" && keyID != metadata.KID // Both are optional.
+		if isOtherKey || !slices.Contains([]string{"", token.Method.Alg()}, metadata.ALG.String()) {
 			continue
 		}
-		hasKeyID = keyID != ""
+		hasKeyID = hasKeyID || keyID != "" && keyID == metadata.KID
 		if token.Method.Verify(signedText, token.Signature, key.Key()) == nil {
 			return key.Key(), hasKeyID
 		}
