@@ -47,6 +47,9 @@ func (d *download) prefetchIfQuery(seq uint64) {
 
 // recordAnswer notes that the owner has handled the socket's frame event, whose number is seq. Its outputs are queued.
 func (s *socket) recordAnswer(event *retainedEvent, seq uint64, now env.Instant) {
+	if event.isRepeated {
+		s.session.addRepetitions(-1)
+	}
 	s.acknowledgeFrames(event.frameNumber, now)
 	d := s.download
 	if !d.hasRepeatableQueries() || seq < d.queries.firstSeq {
@@ -61,6 +64,13 @@ func (s *socket) recordAnswer(event *retainedEvent, seq uint64, now env.Instant)
 	d.queries.events = append(d.queries.events, repeated)
 	s.stream.worker.output.AddBytes(repeated.Size())
 	s.markDirty() // A lost download may have waited for this answer.
+}
+
+// addRepetitions accepts a nil receiver.
+func (s *session) addRepetitions(count int) {
+	if s != nil {
+		s.repetitionCount += int32(count)
+	}
 }
 
 func (s *socket) hasQueuedReply(querySeq uint64) bool {
@@ -109,6 +119,7 @@ func (s *socket) repeatQueries(queries *repeatableQueries) {
 		event.followsHandoff = false // A handoff may have lost its reply.
 		s.stream.appendWaitingEvent(event)
 	}
+	s.session.addRepetitions(len(queries.events))
 	s.replyTime = min(s.replyTime, queries.acceptTime) // The client has received none of the replies.
 	s.download.becomeStreaming()
 	s.removeUnicasts(queries.isAnswer)

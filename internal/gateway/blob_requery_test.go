@@ -160,3 +160,25 @@ func TestWaitForALargeReplyCountsFromItsRequest(t *testing.T) {
 	q.repeatConfirmation(q.attachment, protocol.HandoffDeadline, func() env.Instant { return confirmedTime })
 	assert.Equal(t, closeStalled.reason, q.client.reason)
 }
+
+func TestNoPositionFollowsALostReplyUntilItsRepetitionIsAnswered(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.host.isHolding, c.host.servesOnlyFirstChunks = true, true
+	q := stalledQuery{c, c.openSession(""), c.host.getLastAttachment(), c.addHost()}
+	q.nextHost.isHolding = true
+	a := q.attachment
+	a.committedCount++
+	a.sendOutputs(protocol.Output{Kind: protocol.OutputAccept, Socket: a.getSocket(0), CanReplay: true})
+	q.RunFor(settleTime)
+	require.Equal(t, []string{"c1-1"}, q.client.messages[1:])
+	q.client.messages = nil
+	q.client.sendText("mlarge")
+	q.RunFor(settleTime)
+	a.commitEvents(a.newLargeReply(1), newBroadcast("update"))
+	next := q.removeHost()
+	assert.Equal(t, []string{"mupdate", "e2"}, q.client.messages)
+
+	next.commitEvents(next.newReply(0, "reply"))
+	q.RunFor(settleTime)
+	assert.Equal(t, []string{"mreply", "a1", "c2-4"}, q.client.messages[2:])
+}

@@ -156,8 +156,9 @@ func (s *socket) applyOutput(output *protocol.Output) {
 		s.subscribeToBroadcasts()
 		if s.session != nil {
 			s.queueWelcome(output)
-		} else if s.isPaused {
-			s.stream.resumeSockets(s.stream.worker.loop.Now())
+		} else {
+			s.decoder.SetMaxMessageSize(s.stream.worker.getMaxMessageSize(s.stream.room)) // Its type may have had no host at the upgrade.
+			s.resumeInput()
 		}
 	case protocol.OutputRebind:
 		s.applyRebind(output)

@@ -26,11 +26,13 @@ func (w *worker) retainRoomTypes() {
 	}
 }
 
-// updateTypeSettings follows a new view. A type without a host keeps its settings for new tokens,
+// updateTypeSettings follows a new view. A type without a host keeps its message limit and its settings for new tokens,
 // because a socket that joins before the next host does has them for its whole life.
 func (w *worker) updateTypeSettings() {
 	for name, previous := range w.typeSettings {
-		w.typeSettings[name] = protocol.TypeSettings{HandlesTokens: previous.HandlesTokens, SpeaksHocuspocus: previous.SpeaksHocuspocus}
+		w.typeSettings[name] = protocol.TypeSettings{
+			MaxMessageSize: previous.MaxMessageSize, HandlesTokens: previous.HandlesTokens, SpeaksHocuspocus: previous.SpeaksHocuspocus,
+		}
 	}
 	maps.Insert(w.typeSettings, w.view.IterateTypeSettings())
 }

@@ -84,7 +84,7 @@ func (s *socket) appendPosition() {
 	}
 	switch {
 	case s.session.position == positionSent && (len(w.writeBuffer) == 0 || stamp == s.session.positionStamp):
-	case s.download != nil && s.hasUnansweredRepetition(): // The client lacks the reply that the repetition replaces.
+	case s.session.repetitionCount > 0: // The client lacks a reply, whose marker must stay behind its cursor to prevent a replay.
 	case s.hasUnconfirmedPresence(): // Only this gateway knows which departures the client needs.
 	default:
 		s.session.position, s.session.positionStamp = positionSent, stamp

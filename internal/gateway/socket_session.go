@@ -23,8 +23,12 @@ type session struct {
 	position       positionState
 	// positionStamp changes with the last position that was sent.
 	positionStamp uint32
+	// repetitionCount is the number of its queries that have been repeated, and have yet to be answered again.
+	repetitionCount int32
 	// volatileDigest identifies the last volatile message for the room, or is zero: see socket_volatile.go.
 	volatileDigest uint64
+	// maxMessageSize is the limit that its welcome states, with the kind's byte. Only a token may exceed it.
+	maxMessageSize int32
 	arrival        *arrival // or nil
 }
 
@@ -47,6 +51,10 @@ func (s *session) recordAccept(accept *protocol.Output) {
 
 func (s *socket) handleEnvelope(data []byte, tail [][]byte, isBinary bool, accepted acceptance) {
 	message, err := subprotocol.Decode(data, isBinary)
+	if limit := int(s.session.maxMessageSize); limit != 0 && len(data) > limit && message.Kind != subprotocol.KindToken {
+		s.rejectInput(websocket.NewSizeError(limit))
+		return
+	}
 	isSwitch := err == nil && s.session.arrival.isAwaitingSwitch()
 	if isSwitch {
 		s.completeSwitch(message)
@@ -73,10 +81,17 @@ func (s *socket) handleEnvelope(data []byte, tail [][]byte, isBinary bool, accep
 
 func (s *socket) queueWelcome(accept *protocol.Output) {
 	s.session.recordAccept(accept)
+	maxMessageSize := s.stream.worker.getMaxMessageSize(s.stream.room) // It can have changed since the upgrade.
 	welcome := &subprotocol.Welcome{
 		Session: s.session.id, Resumed: !s.session.isNew, Committed: accept.FrameCount,
-		Epoch: uint64(s.stream.epoch), MaxFrameSize: s.stream.worker.getMaxMessageSize(s.stream.room) - 1, RefreshesToken: s.canRefreshSession(),
+		Epoch: uint64(s.stream.epoch), MaxFrameSize: maxMessageSize - 1,
 	}
+	s.session.maxMessageSize = int32(maxMessageSize)
+	if s.canRefreshSession() {
+		welcome.RefreshesToken, welcome.UnixMilli = true, s.stream.worker.loop.WallTime().UnixMilli()
+		maxMessageSize = max(maxMessageSize, 1+maxTokenSize)
+	}
+	s.decoder.SetMaxMessageSize(maxMessageSize)
 	if arrived := s.session.arrival; arrived != nil {
 		welcome.Transferred, welcome.Replayed = arrived.Cursor == nil, arrived.Cursor != nil
 		welcome.Epoch = uint64(arrived.Epoch)

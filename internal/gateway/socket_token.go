@@ -29,15 +29,13 @@ const (
 	// tokenRequestLead is how long before the claim "exp" a client is first asked, if the token has twice that time left.
 	tokenRequestLead        = time.Minute
 	minTokenRequestInterval = 5 * time.Second
+	// maxTokenSize admits every token that an upgrade can have.
+	maxTokenSize = httpwire.MaxHeadSize
 	// tokenRateCost is what a verification counts against the socket's frame rate.
 	tokenRateCost = 100 * time.Millisecond
 )
 
-var (
-	closeTokenExpired = closure{protocol.CloseTryAgainLater, "token_expired", "token expired: reconnect with a new one"}
-
-	errOtherSubject = errors.New(`claim "sub": a new token must have the subject of the socket`)
-)
+var closeTokenExpired = closure{protocol.CloseTryAgainLater, "token_expired", "token expired: reconnect with a new one"}
 
 // tokenChannel says how a socket's client sends tokens.
 type tokenChannel uint8
@@ -155,8 +153,8 @@ func (s *socket) canRefreshSession() bool { return s.token != nil && s.token.cha
 func (s *socket) verifyToken(token string, accepted acceptance) {
 	w, room := s.stream.worker, s.stream.room
 	s.rateDebtUntil = s.rateDebtUntil.Add(tokenRateCost)
-	if s.token.channel == channelSession && len(token) > httpwire.MaxHeadSize { // A provider's first token has no such limit either.
-		s.refuseToken(fmt.Errorf("the token has %d bytes, above the limit of %d", len(token), httpwire.MaxHeadSize))
+	if s.token.channel == channelSession && len(token) > maxTokenSize { // A provider's first token has no such limit either.
+		s.refuseToken(fmt.Errorf("the token has %d bytes, above the limit of %d", len(token), maxTokenSize))
 		return
 	}
 	if w.authorizationCount >= maxPendingAuthorizations {
@@ -203,7 +201,7 @@ func (s *socket) rebuildRequest(token string) (*http.Request, *protocol.Request)
 func (s *socket) completeRefresh(request *protocol.Request, err error, accepted acceptance) {
 	t := s.token
 	if err == nil && (request.Subject != t.subject || request.TokenLifetime == 0 && t.timer != nil) {
-		err = errOtherSubject
+		err = auth.ErrOtherSubject
 	}
 	switch {
 	case errors.Is(err, auth.ErrUnavailable): // The next frames must not have the access of the previous token.

@@ -153,3 +153,44 @@ func TestSocketThatJoinsWhileItsTypeHasNoHostSendsItsRequestWithANewToken(t *tes
 	require.Equal(t, []string{"open", ""}, successor.getLastAttachment().describeEvents())
 	assert.Equal(t, "color=red", events[1].Request.Query)
 }
+
+// replaceHost replaces the host of the type "document" with one that has settings. If onRemoved is set, it runs while the type has no host.
+func (c *documentCluster) replaceHost(settings protocol.TypeSettings, onRemoved func()) {
+	c.controller.RemoveMember(c.documentHost.ID)
+	c.RunFor(settleTime)
+	if onRemoved != nil {
+		onRemoved()
+		c.RunFor(settleTime)
+	}
+	c.documentHost = c.startUnlistedHost()
+	c.documentHost.RoomTypes = []protocol.RoomType{{Name: "document", Settings: settings.Encode()}}
+	c.controller.AddMember(c.documentHost.Member)
+	c.RunFor(time.Second)
+}
+
+func TestOnlyATokenMayExceedTheMessageLimitOfItsType(t *testing.T) {
+	const limit = 64
+	c := startDocumentCluster(t, Config{})
+	c.replaceHost(protocol.TypeSettings{MaxMessageSize: limit}, nil)
+	for _, kind := range []string{"m", "v", "p"} {
+		client := c.dialSocket("document/a?roomd_attempt=1&roomd_features=transfer,refresh&token="+signClaims(t, nil), subprotocol.Name)
+		c.RunFor(time.Second)
+		client.sendText("r"+signClaims(t, jwt.MapClaims{"jti": strings.Repeat("x", 10<<10)}), "m"+strings.Repeat("x", limit-1))
+		c.RunFor(time.Second)
+		require.Contains(t, client.messages, "a1")
+		client.sendText(kind + strings.Repeat("x", limit))
+		c.expectClose(client, protocol.CloseFrameTooLarge, "the limit is 64 bytes")
+	}
+}
+
+func TestSocketThatJoinsWhileItsTypeHasNoHostGetsTheMessageLimitOfTheNextHost(t *testing.T) {
+	c := startDocumentCluster(t, Config{MaxFrameSize: 100})
+	var session, plain *client
+	c.replaceHost(protocol.TypeSettings{MaxMessageSize: 1000}, func() { session = c.dialSocket("document/a", subprotocol.Name) })
+	c.replaceHost(protocol.TypeSettings{MaxMessageSize: 2000}, func() { plain = c.dialSocket("document/b", "") })
+	session.sendText("m" + strings.Repeat("x", decodeWelcome(t, session).MaxFrameSize))
+	plain.sendText(strings.Repeat("x", 2000))
+	c.RunFor(time.Second)
+	assert.Contains(t, session.messages, "a1")
+	assert.False(t, plain.isClosed(), plain.reason)
+}

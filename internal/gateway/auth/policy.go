@@ -25,6 +25,9 @@ var ErrUnavailable = errors.New("the token's key cannot be fetched now")
 // ErrNoToken means that a request needs a token and has none.
 var ErrNoToken = fmt.Errorf("no token in the Authorization header or the query parameter %q", TokenParameter)
 
+// ErrOtherSubject refuses a new token of an open socket.
+var ErrOtherSubject = errors.New(`claim "sub": a new token must have the subject of the socket`)
+
 // tokenPattern matches the compact form of a signed token, whose header and claims start with `{"`.
 var tokenPattern = regexp.MustCompile(`eyJ[\w-]+\.eyJ[\w-]+\.[\w-]+`)
 

@@ -74,6 +74,15 @@ func (c *receivedClaims) getLifetime() time.Duration {
 	return max(1, min(time.Until(c.ExpiresAt.Time), maxLifetime)+MaxClockSkew)
 }
 
+// HashClaims returns the [protocol.Request.ClaimsDigest] of a token's claims, or zero unless they are a JSON object.
+func HashClaims(encoded []byte) uint64 {
+	var values map[string]json.RawMessage
+	if json.Unmarshal(encoded, &values) != nil {
+		return 0
+	}
+	return hashClaims(values)
+}
+
 // hashClaims omits the claims that differ between any two tokens.
 func hashClaims(values map[string]json.RawMessage) uint64 {
 	var content []byte

@@ -75,6 +75,9 @@ type Welcome struct {
 	Replayed bool `json:"replayed,omitempty"`
 	// RefreshesToken says that the gateway accepts [KindToken], and closes the socket when its last token expires.
 	RefreshesToken bool `json:"refreshes_token,omitempty"`
+	// UnixMilli is the gateway's time, if RefreshesToken is set. A request for a token can wait behind a download, so a client
+	// sends one unasked when this clock reaches the claim "exp" of its last.
+	UnixMilli int64 `json:"time_ms,omitempty"`
 }
 
 // Message is a decoded envelope. Kind says which fields are used.

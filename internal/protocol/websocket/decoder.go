@@ -70,6 +70,9 @@ func (d *Decoder) AllowCompression() { d.allowsCompression = true }
 // GetMaxMessageSize returns the limit on a message, which for a compressed one applies to its inflated bytes.
 func (d *Decoder) GetMaxMessageSize() int { return int(d.maxMessageSize) }
 
+// SetMaxMessageSize replaces that limit for the frames whose header has yet to be decoded.
+func (d *Decoder) SetMaxMessageSize(size int) { d.maxMessageSize = int32(size) }
+
 // getMaxPayloadSize allows for the growth of incompressible data, for which a fixed Huffman code has up to 9 bits per byte.
 func (d *Decoder) getMaxPayloadSize(isCompressed bool) int {
 	const blockOverhead = 64
@@ -219,7 +222,7 @@ func (d *Decoder) checkHeader(header ws.Header) *Error {
 		return &Error{protocol.CloseProtocolError, err.Error()}
 	}
 	if !header.OpCode.IsControl() && header.Length > int64(d.getMaxPayloadSize(isCompressed)-d.Buffered()) {
-		return newSizeError(int(d.maxMessageSize))
+		return NewSizeError(int(d.maxMessageSize))
 	}
 	return nil
 }

@@ -51,13 +51,14 @@ func (o *inflatedOutput) Write(data []byte) (int, error) {
 	o.size += len(data)
 	switch {
 	case o.size > o.limits.MaxSize:
-		return 0, newSizeError(o.limits.MaxSize)
+		return 0, NewSizeError(o.limits.MaxSize)
 	case o.isText && !o.text.validateText(data):
 		return 0, invalidTextError
 	}
 	return len(data), nil
 }
 
-func newSizeError(maxSize int) *Error {
+// NewSizeError returns the error for a message above maxSize.
+func NewSizeError(maxSize int) *Error {
 	return &Error{protocol.CloseFrameTooLarge, fmt.Sprintf("frame too large: the limit is %d bytes", maxSize)}
 }
