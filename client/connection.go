@@ -28,6 +28,8 @@ type connection struct {
 	socket    *Socket
 	transport *websocket.Conn
 	welcome   *subprotocol.Welcome
+	// welcomeTime is when that arrived.
+	welcomeTime time.Time
 	// replayedFrames are those of a welcome with Replayed.
 	replayedFrames []subprotocol.ReplayedFrame
 	// cancel ends ctx, which closes transport. Its first cause is that of the connection's end.
@@ -70,6 +72,7 @@ func (s *Socket) openConnection(ctx context.Context, ticket string) (*connection
 	err := c.dialGateway(ticket)
 	if err == nil {
 		c.welcome, err = c.readWelcome()
+		c.welcomeTime = time.Now()
 	}
 	if err == nil && c.welcome.Replayed {
 		c.replayedFrames, err = c.readReplay()

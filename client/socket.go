@@ -49,7 +49,9 @@ type Socket struct {
 	// lastTokenMessage is nil unless a token is newer than that of the last attempt. The connection that results from
 	// that attempt repeats it, because the room ignores the previous connection from a transfer's rebind on.
 	lastTokenMessage atomic.Pointer[[]byte]
-	epoch            atomic.Uint64
+	// lastToken is the last result of GetToken.
+	lastToken atomic.Pointer[string]
+	epoch     atomic.Uint64
 
 	// upgradeMutex is held during the upgrade of a transfer. Its request can take the socket, so Close waits until it can
 	// send a Close frame on that connection. The room would otherwise see 1006.

@@ -169,6 +169,21 @@ function listProtocols(protocols) {
   return names;
 }
 
+// sdk/js/src/transport.ts
+function openTransport(WebSocket, url, protocols) {
+  const dispatcher = findNodeDispatcher(WebSocket);
+  if (dispatcher) {
+    const unlimited = { dispatch: dispatcher.dispatch.bind(dispatcher), webSocketOptions: { maxPayloadSize: 0, maxFragments: 0 } };
+    return Reflect.construct(WebSocket, [url, { protocols, dispatcher: unlimited }]);
+  }
+  return Reflect.construct(WebSocket, [url, protocols, { maxPayload: 0, maxFragments: 0, maxBufferedChunks: 0 }]);
+}
+function findNodeDispatcher(WebSocket) {
+  const undiciVersion = globalThis.process?.versions?.undici;
+  if (!undiciVersion || WebSocket !== globalThis.WebSocket || !String(WebSocket).includes("webSocketOptions")) return void 0;
+  return Reflect.get(globalThis, /* @__PURE__ */ Symbol.for(`undici.globalDispatcher.${parseInt(undiciVersion) < 8 ? 1 : 2}`));
+}
+
 // sdk/js/src/connection.ts
 var CONNECTING = 0;
 var Connection = class {
@@ -178,12 +193,21 @@ var Connection = class {
   transport;
   /** Set once the room has accepted the connection. */
   accepted;
+  /** The last result of the token function that its URL or a message has presented. */
+  token;
+  /** `Date.now()` at its first message. A replay or a transfer's old output can delay the acceptance. */
+  welcomeTime;
   /** Set from a welcome with `replayed` until the replay, before which the connection does not count as accepted. */
   replayWelcome;
   /** Set from an epoch message until the next data is sent. */
   epochEcho;
   /** Unset once the connection is released. */
   listener;
+  /** `time` is when the socket opened. `clockOffsetMs` is NaN if the welcome lacks the gateway's time. */
+  markAccepted(welcome, time) {
+    const clockOffsetMs = (welcome.time_ms ?? NaN) - (this.welcomeTime ?? NaN);
+    this.accepted = { time, maxFrameSize: welcome.max_frame_size, refreshesToken: welcome.refreshes_token, clockOffsetMs };
+  }
   /** Ends the connection or the attempt, which then reports no event. Without `status`, it may be aborted. */
   release(status) {
     if (!this.listener) return;
@@ -197,11 +221,13 @@ var Dialer = class {
   #provideUrl;
   #protocols;
   #settings;
+  #tokens;
   #attemptCount = 0;
-  constructor(url, protocols, settings) {
+  constructor(url, protocols, settings, tokens) {
     this.#protocols = protocols;
     this.#provideUrl = createUrlProvider(url);
     this.#settings = settings;
+    this.#tokens = tokens;
   }
   /** Calls `listener` only after returning. A failed provider is reported as an error and a close. */
   openConnection(target, listener) {
@@ -217,10 +243,11 @@ var Dialer = class {
     const source = this.#provideUrl(attemptIndex);
     const url = parseRoomUrl(source instanceof URL ? source : await source);
     connection.url = url.href;
+    if (this.#tokens) connection.token = await this.#tokens.fetchToken();
     const { token } = this.#settings;
-    if (token) setParameter(url, TOKEN_PARAMETER, typeof token === "string" ? token : await token());
+    if (token) setParameter(url, TOKEN_PARAMETER, typeof token === "string" ? token : connection.token.text);
     setParameter(url, ATTEMPT_PARAMETER, String(attemptIndex + 1));
-    const features = typeof token === "function" ? `${FEATURES},${REFRESH_FEATURE}` : FEATURES;
+    const features = this.#tokens ? `${FEATURES},${REFRESH_FEATURE}` : FEATURES;
     setParameter(url, FEATURES_PARAMETER, features);
     if (sessionId) setParameter(url, SESSION_PARAMETER, sessionId);
     if (ticket) setParameter(url, TRANSFER_PARAMETER, ticket);
@@ -230,11 +257,13 @@ var Dialer = class {
   async #openTransport(connection, target) {
     const url = await this.#buildUrl(connection, target);
     if (!connection.listener) return;
-    const parameters = [url, this.#protocols, { maxPayload: 0, maxFragments: 0, maxBufferedChunks: 0 }];
-    const transport = connection.transport = Reflect.construct(this.#settings.WebSocket, parameters);
+    const transport = connection.transport = openTransport(this.#settings.WebSocket, url, this.#protocols);
     transport.binaryType = "arraybuffer";
     transport.onopen = () => connection.listener?.({ kind: "upgrade-end" });
-    transport.onmessage = ({ data }) => connection.listener?.({ kind: "message", data });
+    transport.onmessage = ({ data }) => {
+      connection.welcomeTime ??= Date.now();
+      connection.listener?.({ kind: "message", data });
+    };
     transport.onerror = (event) => {
       const error = "error" in event ? event.error : new Error("the WebSocket connection failed");
       connection.listener?.({ kind: "error", error });
@@ -512,6 +541,55 @@ var SendBuffer = class {
   }
 };
 
+// sdk/js/src/tokens.ts
+var MIN_REFRESH_INTERVAL_MS = 5e3;
+var MAX_DELAY_MS = 2 ** 31 - 1;
+var TokenSource = class {
+  #getToken;
+  #callCount = 0;
+  #newest;
+  #refreshTimer;
+  constructor(getToken) {
+    this.#getToken = getToken;
+  }
+  get newest() {
+    return this.#newest;
+  }
+  /** Returns the result of a new call, or of a later one. */
+  async fetchToken() {
+    const callNumber = ++this.#callCount;
+    const getToken = this.#getToken;
+    const text = await getToken();
+    if (!this.#newest || callNumber > this.#newest.callNumber) this.#newest = { text, callNumber };
+    return this.#newest;
+  }
+  /**
+   * Calls `refresh` when `token` reaches its claim `exp`, and again until the next call of this method or of `cancelRefresh`.
+   * The gateway asks earlier, but its request can wait behind a download. `clockOffsetMs` is its time minus `Date.now()`.
+   */
+  scheduleRefresh(token, clockOffsetMs, refresh) {
+    this.cancelRefresh();
+    const remainingMs = parseExpiryTime(token.text) - clockOffsetMs - Date.now();
+    if (!(remainingMs <= MAX_DELAY_MS)) return;
+    const repeatRefresh = () => {
+      this.scheduleRefresh(token, clockOffsetMs, refresh);
+      refresh();
+    };
+    this.#refreshTimer = setTimeout(repeatRefresh, Math.max(remainingMs, MIN_REFRESH_INTERVAL_MS));
+  }
+  cancelRefresh() {
+    clearTimeout(this.#refreshTimer);
+  }
+};
+function parseExpiryTime(token) {
+  try {
+    const claims = atob((token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/"));
+    return JSON.parse(claims).exp * 1e3;
+  } catch {
+    return NaN;
+  }
+}
+
 // sdk/js/src/transfer.ts
 var UPGRADE_TIMEOUT_MS = 3e3;
 var SWITCH_TIMEOUT_MS = 2e3;
@@ -635,6 +713,7 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
   /** The type of received binary messages. The default differs from that of `WebSocket`. */
   binaryType = "arraybuffer";
   #settings;
+  #tokens;
   #dialer;
   #transfer;
   #buffer;
@@ -647,8 +726,6 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
   #sessionId;
   /** That of the last connection that was accepted. */
   #cursor = new Cursor();
-  /** Set if it is newer than the token of the last attempt, whose connection must then send it first. */
-  #refreshedToken;
   #epoch = 0;
   #requestedClose;
   #isClosed = false;
@@ -658,10 +735,11 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
     const hasProtocols = typeof argument === "string" || Symbol.iterator in argument;
     const protocols = listProtocols(hasProtocols ? argument : []);
     this.#settings = resolveOptions(hasProtocols ? options ?? {} : argument);
-    this.#dialer = new Dialer(url, protocols, this.#settings);
+    if (typeof this.#settings.token === "function") this.#tokens = new TokenSource(this.#settings.token);
+    this.#dialer = new Dialer(url, protocols, this.#settings, this.#tokens);
     this.#transfer = new Transfer(
       {
-        openCandidate: (ticket, listener) => this.#openConnection({ sessionId: this.#sessionId, ticket }, listener),
+        openCandidate: (ticket, listener) => this.#dialer.openConnection({ sessionId: this.#sessionId, ticket }, listener),
         completeTransfer: (result) => this.#runHandler(() => this.#switchConnection(result)),
         failTransfer: (reason) => this.#abortConnection(reason),
         handleUpgradeEnd: () => this.#flushBuffer()
@@ -724,11 +802,10 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
    * The socket also does this by itself, when the gateway asks before an expiry.
    */
   async refreshToken() {
-    const getToken = this.#settings.token;
     const connection = this.#connection;
-    if (typeof getToken !== "function" || !connection || connection.accepted && !connection.accepted.refreshesToken) return;
-    this.#refreshedToken = await getToken();
-    this.#sendRefreshedToken();
+    if (!this.#tokens || !connection || connection.accepted && !connection.accepted.refreshesToken) return;
+    await this.#tokens.fetchToken();
+    this.#sendNewestToken();
   }
   /** Stops reconnecting. An open connection first completes the pending sends; without one they are rejected. */
   close(code = CLOSE_NORMAL, reason = "") {
@@ -751,18 +828,22 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
     };
     void blob.arrayBuffer().then((buffer) => message.frame = encodeData(buffer), recordError).then(() => this.#flushBuffer());
   }
-  #sendRefreshedToken() {
-    const { transport, accepted } = this.#connection ?? {};
-    if (this.#refreshedToken === void 0 || !accepted?.refreshesToken || this.#hasSentClose || this.#transfer.isSwitching) return;
-    transport?.send(encodeToken(this.#refreshedToken));
+  /** A failure is only reported, because the gateway's request and the timer both repeat. */
+  #startRefresh() {
+    this.refreshToken().catch((error) => this.emitEvent("error", { error }));
   }
-  #openConnection(target, listener) {
-    this.#refreshedToken = void 0;
-    return this.#dialer.openConnection(target, listener);
+  /** Follows each new token, and precedes the messages of each connection. The room ignores the old connection of a transfer. */
+  #sendNewestToken() {
+    const connection = this.#connection;
+    const token = this.#tokens?.newest;
+    if (!token || !connection?.accepted?.refreshesToken || this.#hasSentClose || this.#transfer.isSwitching) return;
+    if (token !== connection.token) connection.transport?.send(encodeToken(token.text));
+    connection.token = token;
+    this.#tokens?.scheduleRefresh(token, connection.accepted.clockOffsetMs, () => this.#startRefresh());
   }
   #startAttempt() {
     const target = { sessionId: this.#sessionId, cursor: this.#cursor.encode() };
-    this.#connection = this.#openConnection(target, (event) => this.#handleEvent(event));
+    this.#connection = this.#dialer.openConnection(target, (event) => this.#handleEvent(event));
     this.#timer = setTimeout(() => this.#abortConnection("connect timeout"), this.#settings.connectTimeoutMs);
   }
   /** Takes the events of the current connection. */
@@ -809,7 +890,7 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
         this.#raiseEpoch(message.epoch);
         break;
       case "token-request":
-        this.refreshToken().catch((error) => this.emitEvent("error", { error }));
+        this.#startRefresh();
         break;
       case "transfer":
         if (!this.#hasSentClose) this.#transfer.handleRequest(message.request);
@@ -847,9 +928,9 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
     this.#sessionId = welcome.session;
     this.#epoch = welcome.epoch;
     clearTimeout(this.#timer);
-    connection.accepted = { time: performance.now(), maxFrameSize: welcome.max_frame_size, refreshesToken: welcome.refreshes_token };
+    connection.markAccepted(welcome, performance.now());
     this.#startLivenessChecks(connection);
-    this.#sendRefreshedToken();
+    this.#sendNewestToken();
     this.#flushBuffer();
     if (hasExpired) this.emitEvent("expire", {});
     if (this.readyState === _RoomSocket.OPEN) this.emitEvent("open", { resumed: welcome.resumed, replayed });
@@ -859,13 +940,13 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
     const openTime = this.#connection?.accepted?.time ?? performance.now();
     this.#connection = candidate;
     candidate.listener = (event) => this.#handleEvent(event);
-    candidate.accepted = { time: openTime, maxFrameSize: welcome.max_frame_size, refreshesToken: welcome.refreshes_token };
+    candidate.markAccepted(welcome, openTime);
     this.#startLivenessChecks(candidate);
     this.#buffer.acknowledgeMessages(welcome.committed);
     this.#buffer.requeueForSameSocket();
     this.#cursor = new Cursor(welcome.connection);
     candidate.transport?.send(encodeSwitch(endPayload, welcome.max_frame_size));
-    this.#sendRefreshedToken();
+    this.#sendNewestToken();
     this.#flushBuffer();
     this.#raiseEpoch(welcome.epoch);
     for (const event of heldEvents) candidate.listener?.(event);
@@ -919,6 +1000,7 @@ var RoomSocket = class _RoomSocket extends RoomEventTarget {
     this.#connection?.release();
     this.#connection = void 0;
     this.#transfer.cancel();
+    this.#tokens?.cancelRefresh();
     clearTimeout(this.#timer);
     this.#liveness.stopChecks();
   }

@@ -1,6 +1,8 @@
 import { createUrlProvider, parseRoomUrl } from "./handshake.js";
 import type { Settings, UrlProvider, UrlSource } from "./options.js";
 import * as protocol from "./protocol.js";
+import type { Token, TokenSource } from "./tokens.js";
+import { openTransport } from "./transport.js";
 import type { CloseStatus } from "./types.js";
 
 const CONNECTING = 0;
@@ -18,13 +20,23 @@ export class Connection {
   /** Set once the providers have returned. */
   transport?: WebSocket & { terminate?: () => void };
   /** Set once the room has accepted the connection. */
-  accepted?: { time: number; maxFrameSize: number; refreshesToken?: boolean };
+  accepted?: { time: number; maxFrameSize: number; refreshesToken?: boolean; clockOffsetMs: number };
+  /** The last result of the token function that its URL or a message has presented. */
+  token?: Token;
+  /** `Date.now()` at its first message. A replay or a transfer's old output can delay the acceptance. */
+  welcomeTime?: number;
   /** Set from a welcome with `replayed` until the replay, before which the connection does not count as accepted. */
   replayWelcome?: protocol.Welcome;
   /** Set from an epoch message until the next data is sent. */
   epochEcho?: string;
   /** Unset once the connection is released. */
   listener?: (event: ConnectionEvent) => void;
+
+  /** `time` is when the socket opened. `clockOffsetMs` is NaN if the welcome lacks the gateway's time. */
+  markAccepted(welcome: protocol.Welcome, time: number): void {
+    const clockOffsetMs = (welcome.time_ms ?? NaN) - (this.welcomeTime ?? NaN);
+    this.accepted = { time, maxFrameSize: welcome.max_frame_size, refreshesToken: welcome.refreshes_token, clockOffsetMs };
+  }
 
   /** Ends the connection or the attempt, which then reports no event. Without `status`, it may be aborted. */
   release(status?: CloseStatus): void {
@@ -49,12 +61,14 @@ export class Dialer {
   readonly #provideUrl: UrlProvider;
   readonly #protocols: string[];
   readonly #settings: Settings;
+  readonly #tokens?: TokenSource;
   #attemptCount = 0;
 
-  constructor(url: UrlSource, protocols: string[], settings: Settings) {
+  constructor(url: UrlSource, protocols: string[], settings: Settings, tokens?: TokenSource) {
     this.#protocols = protocols;
     this.#provideUrl = createUrlProvider(url);
     this.#settings = settings;
+    this.#tokens = tokens;
   }
 
   /** Calls `listener` only after returning. A failed provider is reported as an error and a close. */
@@ -72,10 +86,11 @@ export class Dialer {
     const source = this.#provideUrl(attemptIndex);
     const url = parseRoomUrl(source instanceof URL ? source : await source);
     connection.url = url.href;
+    if (this.#tokens) connection.token = await this.#tokens.fetchToken();
     const { token } = this.#settings;
-    if (token) setParameter(url, protocol.TOKEN_PARAMETER, typeof token === "string" ? token : await token());
+    if (token) setParameter(url, protocol.TOKEN_PARAMETER, typeof token === "string" ? token : (connection.token as Token).text);
     setParameter(url, protocol.ATTEMPT_PARAMETER, String(attemptIndex + 1));
-    const features = typeof token === "function" ? `${protocol.FEATURES},${protocol.REFRESH_FEATURE}` : protocol.FEATURES;
+    const features = this.#tokens ? `${protocol.FEATURES},${protocol.REFRESH_FEATURE}` : protocol.FEATURES;
     setParameter(url, protocol.FEATURES_PARAMETER, features);
     if (sessionId) setParameter(url, protocol.SESSION_PARAMETER, sessionId);
     if (ticket) setParameter(url, protocol.TRANSFER_PARAMETER, ticket);
@@ -86,12 +101,13 @@ export class Dialer {
   async #openTransport(connection: Connection, target: DialTarget): Promise<void> {
     const url = await this.#buildUrl(connection, target);
     if (!connection.listener) return;
-    // The third argument removes the package ws's limits on a message, which are below a room's. A browser ignores it.
-    const parameters = [url, this.#protocols, { maxPayload: 0, maxFragments: 0, maxBufferedChunks: 0 }];
-    const transport = (connection.transport = Reflect.construct(this.#settings.WebSocket, parameters) as WebSocket);
+    const transport = (connection.transport = openTransport(this.#settings.WebSocket, url, this.#protocols));
     transport.binaryType = "arraybuffer";
     transport.onopen = () => connection.listener?.({ kind: "upgrade-end" });
-    transport.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) => connection.listener?.({ kind: "message", data });
+    transport.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) => {
+      connection.welcomeTime ??= Date.now();
+      connection.listener?.({ kind: "message", data });
+    };
     transport.onerror = (event) => {
       const error = "error" in event ? event.error : new Error("the WebSocket connection failed");
       connection.listener?.({ kind: "error", error });

@@ -36,6 +36,7 @@ export interface Welcome {
   connection?: string;
   replayed?: boolean;
   refreshes_token?: boolean;
+  time_ms?: number;
 }
 
 export interface TransferRequest {

@@ -1,5 +1,5 @@
 import { Backoff } from "./backoff.js";
-import { Dialer, type Connection, type ConnectionEvent, type DialTarget } from "./connection.js";
+import { Dialer, type Connection, type ConnectionEvent } from "./connection.js";
 import { SendError } from "./errors.js";
 import { RoomEventTarget } from "./events.js";
 import { listProtocols } from "./handshake.js";
@@ -10,6 +10,7 @@ import * as protocol from "./protocol.js";
 import type { ServerMessage, Welcome } from "./protocol.js";
 import { Cursor, decodeReplay } from "./replay.js";
 import { SendBuffer, type PendingMessage } from "./send-buffer.js";
+import { TokenSource } from "./tokens.js";
 import { Transfer, type TransferResult } from "./transfer.js";
 import type { CloseStatus, Payload } from "./types.js";
 
@@ -37,6 +38,7 @@ export class RoomSocket extends RoomEventTarget {
   binaryType: "arraybuffer" | "blob" = "arraybuffer";
 
   readonly #settings: Settings;
+  readonly #tokens?: TokenSource;
   readonly #dialer: Dialer;
   readonly #transfer: Transfer;
   readonly #buffer: SendBuffer;
@@ -49,8 +51,6 @@ export class RoomSocket extends RoomEventTarget {
   #sessionId?: string;
   /** That of the last connection that was accepted. */
   #cursor = new Cursor();
-  /** Set if it is newer than the token of the last attempt, whose connection must then send it first. */
-  #refreshedToken?: string;
   #epoch = 0;
   #requestedClose?: CloseStatus;
   #isClosed = false;
@@ -64,10 +64,11 @@ export class RoomSocket extends RoomEventTarget {
     const hasProtocols = typeof argument === "string" || Symbol.iterator in argument;
     const protocols = listProtocols(hasProtocols ? argument : []);
     this.#settings = resolveOptions(hasProtocols ? (options ?? {}) : argument);
-    this.#dialer = new Dialer(url, protocols, this.#settings);
+    if (typeof this.#settings.token === "function") this.#tokens = new TokenSource(this.#settings.token);
+    this.#dialer = new Dialer(url, protocols, this.#settings, this.#tokens);
     this.#transfer = new Transfer(
       {
-        openCandidate: (ticket, listener) => this.#openConnection({ sessionId: this.#sessionId, ticket }, listener),
+        openCandidate: (ticket, listener) => this.#dialer.openConnection({ sessionId: this.#sessionId, ticket }, listener),
         completeTransfer: (result) => this.#runHandler(() => this.#switchConnection(result)),
         failTransfer: (reason) => this.#abortConnection(reason),
         handleUpgradeEnd: () => this.#flushBuffer(),
@@ -135,11 +136,10 @@ export class RoomSocket extends RoomEventTarget {
    * The socket also does this by itself, when the gateway asks before an expiry.
    */
   async refreshToken(): Promise<void> {
-    const getToken = this.#settings.token;
     const connection = this.#connection;
-    if (typeof getToken !== "function" || !connection || (connection.accepted && !connection.accepted.refreshesToken)) return;
-    this.#refreshedToken = await getToken();
-    this.#sendRefreshedToken();
+    if (!this.#tokens || !connection || (connection.accepted && !connection.accepted.refreshesToken)) return;
+    await this.#tokens.fetchToken();
+    this.#sendNewestToken();
   }
 
   /** Stops reconnecting. An open connection first completes the pending sends; without one they are rejected. */
@@ -168,20 +168,24 @@ export class RoomSocket extends RoomEventTarget {
       .then(() => this.#flushBuffer());
   }
 
-  #sendRefreshedToken(): void {
-    const { transport, accepted } = this.#connection ?? {};
-    if (this.#refreshedToken === undefined || !accepted?.refreshesToken || this.#hasSentClose || this.#transfer.isSwitching) return;
-    transport?.send(protocol.encodeToken(this.#refreshedToken));
+  /** A failure is only reported, because the gateway's request and the timer both repeat. */
+  #startRefresh(): void {
+    this.refreshToken().catch((error: unknown) => this.emitEvent("error", { error }));
   }
 
-  #openConnection(target: DialTarget, listener: (event: ConnectionEvent) => void): Connection {
-    this.#refreshedToken = undefined;
-    return this.#dialer.openConnection(target, listener);
+  /** Follows each new token, and precedes the messages of each connection. The room ignores the old connection of a transfer. */
+  #sendNewestToken(): void {
+    const connection = this.#connection;
+    const token = this.#tokens?.newest;
+    if (!token || !connection?.accepted?.refreshesToken || this.#hasSentClose || this.#transfer.isSwitching) return;
+    if (token !== connection.token) connection.transport?.send(protocol.encodeToken(token.text));
+    connection.token = token;
+    this.#tokens?.scheduleRefresh(token, connection.accepted.clockOffsetMs, () => this.#startRefresh());
   }
 
   #startAttempt(): void {
     const target = { sessionId: this.#sessionId, cursor: this.#cursor.encode() };
-    this.#connection = this.#openConnection(target, (event) => this.#handleEvent(event));
+    this.#connection = this.#dialer.openConnection(target, (event) => this.#handleEvent(event));
     this.#timer = setTimeout(() => this.#abortConnection("connect timeout"), this.#settings.connectTimeoutMs);
   }
 
@@ -231,7 +235,7 @@ export class RoomSocket extends RoomEventTarget {
         this.#raiseEpoch(message.epoch);
         break;
       case "token-request":
-        this.refreshToken().catch((error: unknown) => this.emitEvent("error", { error })); // The gateway asks again.
+        this.#startRefresh();
         break;
       case "transfer":
         if (!this.#hasSentClose) this.#transfer.handleRequest(message.request);
@@ -274,9 +278,9 @@ export class RoomSocket extends RoomEventTarget {
     this.#epoch = welcome.epoch;
 
     clearTimeout(this.#timer);
-    connection.accepted = { time: performance.now(), maxFrameSize: welcome.max_frame_size, refreshesToken: welcome.refreshes_token };
+    connection.markAccepted(welcome, performance.now());
     this.#startLivenessChecks(connection);
-    this.#sendRefreshedToken();
+    this.#sendNewestToken();
     this.#flushBuffer();
     if (hasExpired) this.emitEvent("expire", {});
     if (this.readyState === RoomSocket.OPEN) this.emitEvent("open", { resumed: welcome.resumed, replayed });
@@ -287,13 +291,13 @@ export class RoomSocket extends RoomEventTarget {
     const openTime = this.#connection?.accepted?.time ?? performance.now();
     this.#connection = candidate;
     candidate.listener = (event) => this.#handleEvent(event);
-    candidate.accepted = { time: openTime, maxFrameSize: welcome.max_frame_size, refreshesToken: welcome.refreshes_token };
+    candidate.markAccepted(welcome, openTime);
     this.#startLivenessChecks(candidate);
     this.#buffer.acknowledgeMessages(welcome.committed);
     this.#buffer.requeueForSameSocket();
     this.#cursor = new Cursor(welcome.connection);
     candidate.transport?.send(protocol.encodeSwitch(endPayload, welcome.max_frame_size));
-    this.#sendRefreshedToken();
+    this.#sendNewestToken();
     this.#flushBuffer();
     this.#raiseEpoch(welcome.epoch);
     for (const event of heldEvents) candidate.listener?.(event);
@@ -356,6 +360,7 @@ export class RoomSocket extends RoomEventTarget {
     this.#connection?.release();
     this.#connection = undefined;
     this.#transfer.cancel();
+    this.#tokens?.cancelRefresh();
     clearTimeout(this.#timer);
     this.#liveness.stopChecks();
   }
