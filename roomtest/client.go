@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/gateway/auth"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -15,8 +16,9 @@ import (
 type Client struct {
 	room        *Room
 	connection  protocol.SocketKey
-	session     *session // or nil
-	isAccepted  bool     // on connection
+	request     roomd.Request // of its upgrade, with the claims of its last token
+	session     *session      // or nil
+	isAccepted  bool          // on connection
 	tags        []string
 	received    []*protocol.Output
 	relay       *protocol.Relay
@@ -29,7 +31,7 @@ func (r *Room) Connect() *Client { return r.ConnectWith(roomd.Request{}) }
 // ConnectWith opens a WebSocket with the given upgrade request, whose Path addresses
 // a child. If the room refuses it, the client's [Client.CloseStatus] says why.
 func (r *Room) ConnectWith(request roomd.Request) *Client {
-	client := &Client{room: r, connection: r.gateway.allocateConnection()}
+	client := &Client{room: r, connection: r.gateway.allocateConnection(), request: request}
 	r.gateway.clients[client.connection.ID] = client
 	r.runInput(newRequestEvent(protocol.EventOpen, client.connection.ID, request))
 	return client
@@ -43,12 +45,13 @@ func (r *Room) SendRequest(request roomd.Request) roomd.Response {
 
 func newRequestEvent(kind protocol.EventKind, id protocol.SocketID, source roomd.Request) protocol.Event {
 	request := &protocol.Request{
-		Method:     cmp.Or(source.Method, http.MethodGet),
-		Path:       source.Path,
-		Query:      source.Query.Encode(),
-		RemoteAddr: source.RemoteAddr,
-		Subject:    source.Subject,
-		Claims:     source.Claims,
+		Method:       cmp.Or(source.Method, http.MethodGet),
+		Path:         source.Path,
+		Query:        source.Query.Encode(),
+		RemoteAddr:   source.RemoteAddr,
+		Subject:      source.Subject,
+		Claims:       source.Claims,
+		ClaimsDigest: auth.HashClaims(source.Claims),
 	}
 	for name, values := range source.Header {
 		for _, value := range values {
@@ -77,13 +80,6 @@ func (c *Client) Send(frame roomd.Frame) {
 			Source: c.getKey(), Scope: c.relay.Scope, Binary: frame.Binary, Payload: c.relay.AppendPresence(nil, payload, c.getKey(), streamID),
 		})
 	}
-}
-
-// RefreshToken runs [roomd.Type.OnToken] with request, which has the socket's Path and the Claims of its new token.
-func (c *Client) RefreshToken(request roomd.Request) {
-	event := newRequestEvent(protocol.EventFrame, c.connection.ID, request)
-	event.IsVolatile = true
-	c.room.runInput(event)
 }
 
 func (c *Client) isRepetition(payload []byte) bool {

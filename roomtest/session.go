@@ -15,7 +15,6 @@ import (
 // session is the state of a client that can resume.
 type session struct {
 	id      string
-	request roomd.Request
 	attempt uint64
 	// cursor is nil while the client has a connection. missedOutputs has all of the room's outputs since then.
 	cursor        *protocol.ReplayCursor
@@ -30,7 +29,7 @@ type session struct {
 // With [roomd.Type.ResumeGracePeriod], its socket outlives a lost connection.
 func (r *Room) ConnectSession(request roomd.Request) *Client {
 	r.sessionCount++
-	client := &Client{room: r, session: &session{id: fmt.Sprint(r.sessionCount), request: request}}
+	client := &Client{room: r, request: request, session: &session{id: fmt.Sprint(r.sessionCount)}}
 	client.dialSession()
 	return client
 }
@@ -70,7 +69,7 @@ func (c *Client) dialSession() {
 	s.rebind, c.isAccepted = protocol.Rebind{}, false
 	c.connection, c.closeStatus, c.relay, c.tags = r.gateway.allocateConnection(), roomd.CloseStatus{}, nil, nil
 	r.gateway.clients[c.connection.ID] = c
-	input := newRequestEvent(protocol.EventOpen, c.connection.ID, s.request)
+	input := newRequestEvent(protocol.EventOpen, c.connection.ID, c.request)
 	request := input.Request
 	request.Session, request.Attempt, request.CanTransfer, request.CanReplay, request.Cursor = s.id, s.attempt, true, true, s.cursor
 	r.runInputEvent(app.Event{Input: input, CanReplay: s.cursor != nil && s.getHistory().CheckCursor(s.cursor) == replay.Replayed})
