@@ -118,6 +118,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [What other protocols' clients need from a gateway](third-party-protocols.md)
 - [Yjs documents](yjs.md)
 - [Rooms in TypeScript](typescript-rooms.md)
+- [Timers of scripts](script-timers.md)
 - [Ordering Yjs markers without clocks](marker-order.md)
 - [Concurrent edits on the whiteboard page](whiteboard-text.md)
 - [The cost of a whiteboard edit and join](whiteboard-encoding.md)
