@@ -159,6 +159,7 @@ and the [manual](../docs/README.md) describes today's product.
 ## Testing
 
 - [The test suite](test-suite.md)
+- [Bounding what an expected failure accepts](bounded-expected-failures.md)
 - [Whole-cluster simulation](simulation.md)
 - [Faults on real processes](chaos.md)
 - [One incremental checker for benchmarks, files and the simulator](history-checker.md)
