@@ -39,6 +39,8 @@ const (
 	PresenceInitialQuery = "initial"
 )
 
+const presenceRoomsPerType = 5
+
 // PresenceConfig describes the load of a [PresenceClient].
 type PresenceConfig struct {
 	// Gateways lists addresses.
@@ -51,9 +53,9 @@ type PresenceConfig struct {
 	CrowdSize int
 }
 
-// PresenceClient runs users in one presence room of each type, and verifies the cursors that they show:
+// PresenceClient runs users in several presence rooms of each type, and verifies the cursors that they show:
 //
-//   - A socket gets each peer's cursors in ascending order, except that a replay delivers the current ones again.
+//   - A socket gets each peer's cursors in ascending order, except that a replay delivers the current ones again, and that an uncommitted turn can run again.
 //   - It gets at most one leave of a peer, and no cursor after that.
 //   - After Finish, all users and a later joiner show exactly the last cursors of the open sockets.
 //   - When all other users have then left, the last one shows no cursor.
@@ -74,6 +76,8 @@ type presenceRoom struct {
 	phase  presencePhase
 	// isCrowded says that a transfer may deliver the current cursors again, because its summary does not list them all.
 	isCrowded bool
+	// resentNumbers has, by socket ID, the last cursor whose numbered message was resent. Its turn may have run before, without a commit.
+	resentNumbers map[string]int
 }
 
 // presencePhase advances whenever the room has converged.
@@ -119,8 +123,8 @@ type peerCursor struct {
 // StartPresence starts the users, which act until [PresenceClient.Finish].
 func StartPresence(loop env.Loop, config PresenceConfig) *PresenceClient {
 	c := &PresenceClient{loop: loop, config: config}
-	for _, typeName := range []string{DeparturesType, ReplayedDeparturesType, ReplayedLeavesType} {
-		room := &presenceRoom{client: c, name: typeName + "/a"}
+	for index, typeName := range slices.Repeat([]string{DeparturesType, ReplayedDeparturesType, ReplayedLeavesType}, presenceRoomsPerType) {
+		room := &presenceRoom{client: c, name: fmt.Sprint(typeName, "/", index), resentNumbers: map[string]int{}}
 		c.rooms = append(c.rooms, room)
 		for range 1 + loop.Rand().IntN(8) {
 			room.addUser()
@@ -221,6 +225,9 @@ func (u *presenceUser) handleNewSocket() {
 }
 
 func (u *presenceUser) handleRebind(isReplay bool) {
+	if u.mode == cursorByNumberedMessage && len(u.session.unacknowledged) > 0 {
+		u.room.resentNumbers[u.socketID] = u.number
+	}
 	if !isReplay {
 		u.room.client.TransferCount++
 		return
@@ -252,7 +259,8 @@ func (u *presenceUser) handleFrame(frame string) {
 		return
 	}
 	number, _ := strconv.Atoi(words[2])
-	if (number < peer.number || number == peer.number && !u.room.isCrowded) && !peer.precedesReplay {
+	mayRepeat := peer.precedesReplay || peer.number <= u.room.resentNumbers[words[1]]
+	if !mayRepeat && (number < peer.number || number == peer.number && !u.room.isCrowded) {
 		u.recordViolation("got %q after cursor %d", frame, peer.number)
 	}
 	peer.number, peer.precedesReplay = number, false

@@ -112,6 +112,12 @@ func TestDepartureWaitsForAnOwnerWithTheTypeOfItsObject(t *testing.T) {
 // editorHandler relays cursors among editors. Any other frame lists its sender's new tags.
 type editorHandler struct{ roomd.BaseHandler }
 
+func newEditorType() *roomd.Type {
+	roomType := newCursorType("editors")
+	roomType.New = func(roomd.Object) (roomd.Handler, error) { return editorHandler{}, nil }
+	return roomType
+}
+
 func (editorHandler) OnOpen(_ roomd.Object, socket roomd.Socket, _ *roomd.Request) error {
 	return errors.Join(socket.SetTags("editor"), socket.RelayPresence(roomd.PresenceRelay{Match: roomd.FramePattern{"cursor"}, Tag: "editor"}))
 }
@@ -126,9 +132,8 @@ func (editorHandler) OnFrame(_ roomd.Object, socket roomd.Socket, frame roomd.Fr
 }
 
 func TestSocketThatLosesATagGetsTheDeparturesOfItsValues(t *testing.T) {
-	r, roomType := cursorRoom{countedRoom: startCountedRoom(t)}, newCursorType("editors")
-	roomType.New = func(roomd.Object) (roomd.Handler, error) { return editorHandler{}, nil }
-	r.startCustomHost(t, "first", roomType)
+	r := startCountedRoom(t)
+	r.startCustomHost(t, "first", newEditorType())
 	r.world.RunFor(time.Second)
 	sender, editor := r.dialTarget("/rooms/editors/a", ""), r.dialTarget("/rooms/editors/a", "")
 	r.gatewayIndex = 1
