@@ -65,6 +65,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [Closes, evictions and recovery in the fifth fleet run](fleet-fifth-run.md)
 - [How long a cursor waits for a packet](presence-delay.md)
 - [Presence in a crowd](presence-budget.md)
+- [Presence of sockets that change gateways](presence-continuity.md)
 - [Waking every room at once](mass-wakes.md)
 - [Overload](overload.md)
 - [Recovering from an overload of the hosts](overload-recovery.md)

@@ -24,6 +24,8 @@ The ticket therefore names the connection to replace. It also lets a gateway ref
 
 ## Presence
 
+This is the design of release 0.6.0. [A later one](presence-continuity.md) has replaced the list, and the wait for departures.
+
 The first design cleared the value of the old connection, and set it again for the new one. It was written and then deleted before it ran, on reading the checker's rule that a socket never gets
 a cursor twice or out of order. Moves keep that rule today. A transfer breaks it in three ways:
 
