@@ -15,7 +15,6 @@ import (
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/app/apptest"
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
 
@@ -62,9 +61,12 @@ func (h parentHandler) OnTaskResult(room roomd.Object, result roomd.TaskResult) 
 const healthyChildCount = 5
 
 // OnRequest loads healthyChildCount children. If the body names a directory, it then adds a file to that and ends the process.
-// With the method EXIT, it ends the process if a child cannot be loaded.
+// With the method EXIT, it ends the process if a child cannot be loaded. With EXIT_FIRST, it loads none while the directory is empty.
 func (parentHandler) OnRequest(room roomd.Object, request *roomd.Request) (roomd.Response, error) {
 	for index := range healthyChildCount {
+		if request.Method == "EXIT_FIRST" && len(must(os.ReadDir(string(request.Body)))) == 0 {
+			break
+		}
 		if _, err := room.EnsureChild("healthy", strconv.Itoa(index)); err != nil {
 			if request.Method == "EXIT" {
 				os.Exit(3)
@@ -92,11 +94,11 @@ func TestCrashInAChildMigrationKeepsTheCloseEventOfItsParent(t *testing.T) {
 	require.Contains(t, effects.Failure, `migrate object "child": the room's process ended`)
 }
 
-// If the turn after a crash ends with a migration instead of reaching the handler's exit, the event's next turn does not count that crash.
-func TestCrashAfterMigrationsIsNotRepeatedForEachChild(t *testing.T) {
-	if knownissue.ExpectIntermittentFailure(t, `should have 2 item\(s\), but has [34]\n`) {
-		return
-	}
+func TestCrashAfterMigrationsIsNotRepeatedForEachChild(t *testing.T) { testCrashCount(t, "GET") }
+
+func TestCrashCountOutlastsTheTurnsOfMigrations(t *testing.T) { testCrashCount(t, "EXIT_FIRST") }
+
+func testCrashCount(t *testing.T, method string) {
 	host := apptest.NewHost(must(roomd.NewApplication(newParentType(0))), "parent/room", discardLogger)
 	event := app.Event{Gateway: 1, Stream: 1, Input: protocol.Event{Kind: protocol.EventRequest, Socket: 2, Request: &protocol.Request{}}}
 	host.RunTurn(event)
@@ -107,7 +109,7 @@ func TestCrashAfterMigrationsIsNotRepeatedForEachChild(t *testing.T) {
 	require.EqualValues(t, 1, host.RunTurn(newFrameEvent(1, "")).RequiredSchema, "the root is migrated")
 
 	crashDirectory := t.TempDir()
-	event.Input.Payload = []byte(crashDirectory)
+	event.Input.Payload, event.Input.Request.Method = []byte(crashDirectory), method
 	require.EqualValues(t, 500, host.RunTurn(event).Outputs[0].Status)
 	require.Len(t, must(os.ReadDir(crashDirectory)), 2, "an event ends two processes before it fails")
 }

@@ -39,7 +39,9 @@ type room struct {
 	// hasInterruptedTask says that a task of the room ran when the shared process crashed. The room asks for its own
 	// process only at its next event, when the rooms whose turns were interrupted have taken the capacity.
 	hasInterruptedTask bool
-	config             app.RoomConfig
+	// continuedRetry belongs to the event whose latest turn has asked for a migration.
+	continuedRetry retryState
+	config         app.RoomConfig
 	// isOpening says that a turn waits for an instance in a child process.
 	isOpening atomic.Bool
 
@@ -89,11 +91,23 @@ func (r *room) isLostResult(event *app.Event) bool {
 	return r.isRemote
 }
 
+// retryState lasts for all turns of an event, because its repetition after a crash can begin with migrations.
+type retryState struct {
+	// hasCrashed says that the event has ended a process.
+	hasCrashed bool
+	// instance, unless nil, was opened for the event, and has run only its turns.
+	instance *remoteInstance
+}
+
 // runIsolatedTurn repeats the turn if its process ends. The event fails only if it then also ends a
 // process that has run nothing else, so a task, another room or an operator's signal fails no event.
 func (r *room) runIsolatedTurn(original *app.Event, effects *app.Effects) error {
 	event := new(*original)
-	isRetry := false
+	var retry retryState
+	if event.Migrations != nil {
+		retry = r.continuedRetry
+	}
+	r.continuedRetry = retryState{}
 	sharedCrashCount := 0
 	var wait memoryWait
 	for event.Failure == nil && !r.isLostResult(event) {
@@ -108,11 +122,15 @@ func (r *room) runIsolatedTurn(original *app.Event, effects *app.Effects) error 
 				event.Failure = fmt.Errorf("cannot start a process for the isolated room: %w", err)
 				break
 			}
+			retry.instance = r.remote
 		}
 		remote := r.remote
 		hadTasks := remote.taskCount > 0
 		wasRunning := remote.process.canRunTurns() || hadTasks
 		if err := remote.runTurn(event, effects, &r.config); !errors.Is(err, errProcessEnded) {
+			if effects.Migrations != nil {
+				r.continuedRetry = retry
+			}
 			return err
 		}
 		crash := remote.process.waitForEnd()
@@ -127,12 +145,12 @@ func (r *room) runIsolatedTurn(original *app.Event, effects *app.Effects) error 
 			if wasRunning && r.needsOwnProcess {
 				sharedCrashCount++
 			}
-		case isNew && isRetry:
+		case retry.hasCrashed && retry.instance == remote && !hadTasks:
 			event.Failure = app.NewInterruptionError(errors.New("the room's process ended: "+crash.Cause), remote.migrationNeeds)
 		default:
 			r.needsOwnProcess = true
 		}
-		isRetry = isRetry || wasRunning && crash.Cause != ""
+		retry.hasCrashed = retry.hasCrashed || wasRunning && crash.Cause != ""
 	}
 	if event.Failure != nil {
 		r.needsOwnProcess = true
