@@ -102,7 +102,8 @@ func (o Object) Abort() error { return engine.Object(o).Abort() }
 // discards the stored inputs and the results of their tasks, which are not canceled. Deleting the root deletes the room.
 //
 // It first closes their sockets with code 1000 and runs all pending [Handler.OnClose] calls.
-// If one of those needs an object that cannot be migrated, the turn fails without effect: see [Object.DiscardChild].
+// If one of those needs an object that cannot be migrated or constructed, the turn fails without effect: see [Object.DiscardChild].
+// If one fails, the caller runs again, and skips it.
 // Within Migrate or [Type.New], it runs only the calls for the objects that it deletes.
 // The cost grows with the number of sockets, whose closes count against [MaxTurnSize], but not with the
 // amount of stored data. An object that is later created under the same name shares nothing with this one.

@@ -204,7 +204,7 @@ func TestScriptRoomsHaveTheLifecycleOfGoRooms(t *testing.T) {
 		"delete runs onClose first":          {"connect /", "connect /a", "connect /a/b", "1 store close;|send_left", "0 delete a;send deleted"},
 		"delete runs an earlier onClose":     {"connect /", "connect /a", "connect /b", "0 close;delete a", "2 delete"},
 		"root deletes itself":                {"connect /", "connect /a", "0 delete", "connect /a"},
-		"onClose fails a delete":             {"connect /", "connect /a", "1 store close;|reject", "0 delete a", "1 send alive"},
+		"onClose fails during a delete":      {"connect /", "connect /a", "1 store close;|reject", "0 delete a", "0 send alive"},
 		"onClose uses its parent":            {"connect /", "connect /a", "1 store close;|parent", "hibernate", "1 delete"},
 		"abort":                              {"connect /", "connect /a", "0 abort a;construct a", "1 abort", "1 send x", "0 abort", "1 send y"},
 		"failed constructor fails the turn":  {"connect /", "connect /", "0 construct broken;send caught", "connect /broken", "1 send x"},

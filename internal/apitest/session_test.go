@@ -179,10 +179,12 @@ func TestFailedCloseHandlerOfThePreviousSocketDoesNotFailTheResume(t *testing.T)
 		test := newSessionTest(t)
 		test.onClose = func(roomd.Object, roomd.Socket) error { return fail() }
 		effects := test.runEvent(newOpenEvent(2, protocol.Request{Subject: "alice", Session: "secret", Resume: true}))
-		require.True(t, effects.Repeat)
+		require.False(t, effects.Repeat)
 		require.Contains(t, effects.Failure, errInjected.Error())
 		require.Equal(t, []any{protocol.SocketID(1), protocol.CloseTryAgainLater}, []any{effects.Outputs[0].Socket.ID, effects.Outputs[0].Code})
-		require.Equal(t, "true 3", test.resumeSession(2, "alice", "secret"))
+		acceptIndex := slices.IndexFunc(effects.Outputs, func(output protocol.Output) bool { return output.Kind == protocol.OutputAccept })
+		require.True(t, effects.Outputs[acceptIndex].Resumed)
+		require.EqualValues(t, 3, effects.Outputs[acceptIndex].FrameCount)
 		require.Equal(t, []string{"/ close alice 1006"}, test.takeEvents())
 	}
 }

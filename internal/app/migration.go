@@ -14,7 +14,7 @@ import (
 type MigrationPlan struct {
 	// Pending is a stack of objects. Unless it is empty, the next turn migrates the last one, and runs no handler.
 	Pending []string
-	// Failures has the migrations that failed for this event, by object.
+	// Failures has the migrations that failed for this event, by object, and the constructions that were interrupted.
 	Failures map[string]MigrationFailure
 	// LastMigrationDuration is how long the latest turn of a migration took.
 	LastMigrationDuration time.Duration
@@ -27,6 +27,8 @@ type MigrationPlan struct {
 	HasProgress bool
 	// LacksSpace says that full storage has refused the turn of a migration.
 	LacksSpace bool
+	// DefersCloses says that an OnClose has interrupted the event's turn, so each close that the event causes needs its own.
+	DefersCloses bool
 	// RevertedPath is the last object that an [EventRevert] has finished.
 	RevertedPath string
 }
@@ -74,7 +76,15 @@ const (
 	NeedInline
 	// NeedUnloadable gives application code an error for a failed migration or a missing type. It has no Object.
 	NeedUnloadable
+	// NeedConstruction calls the New of the object that gets a stored event, and NeedHandler follows when that has succeeded.
+	NeedConstruction
+	NeedHandler
+	// NeedCloseHandlers calls OnClose for the sockets that the event's handler has closed, after that has succeeded.
+	NeedCloseHandlers
 )
+
+// IsForMigration reports whether k concerns an object's schema or type. The other kinds only say which function is running.
+func (k NeedKind) IsForMigration() bool { return k <= NeedUnloadable }
 
 type interruptionError struct {
 	error

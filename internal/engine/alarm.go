@@ -3,6 +3,8 @@ package engine
 import (
 	"errors"
 	"time"
+
+	"github.com/mabrook-studio/roomd/internal/app"
 )
 
 // firstAlarmRetryDelay doubles with each further retry.
@@ -129,12 +131,13 @@ func (r *room) runAlarm(due timer) error {
 }
 
 // retryAlarm works on the stored record, because loading the object may be what failed.
-func (r *room) retryAlarm(due timer, isBlockedByMigration bool) {
+func (r *room) retryAlarm(due timer, event *app.Event, cause error) {
 	var record objectRecord
 	if !r.readRecord(due.subject+objectRecordInfix, &record) || record.alarmTime != due.time {
 		return
 	}
-	if isBlockedByMigration {
+	// A New that keeps failing leaves the last retry to the handler.
+	if isBlockedByMigration(event, cause) || isConstructionError(cause) && record.alarmRetryCount >= MaxAlarmRetries-1 {
 		r.replaceAlarm(due.subject, &record, r.turn.getMigrationRetryTime(), record.alarmRetryCount)
 		return
 	}

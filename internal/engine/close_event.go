@@ -23,7 +23,7 @@ func (o *objectState) runCloseHandlersBeforeDelete() error {
 		r.turn.pendingCloses = slices.DeleteFunc(r.turn.pendingCloses, func(closed *closeRecord) bool { return closed.isInSubtree(o.prefix) })
 		return nil
 	}
-	if r.turn.migrationDepth > 0 || r.turn.constructionDepth > 0 || r.turn.defersCloses {
+	if r.turn.migrationDepth > 0 || r.turn.constructionDepth > 0 || r.turn.defersCloses() {
 		return r.runCloseHandlersInSubtree(o.prefix)
 	}
 	return r.runCloseHandlers()
@@ -35,8 +35,7 @@ func (r *room) runCloseHandlersInSubtree(objectPrefix string) error {
 		if index < 0 {
 			return nil
 		}
-		r.turn.hasCausedCloses = true
-		if err := r.handleClose(r.turn.pendingCloses[index]); err != nil {
+		if err := r.handleCausedClose(r.turn.pendingCloses[index]); err != nil {
 			return err
 		}
 	}
@@ -106,11 +105,11 @@ func (r *room) measureQueuedCloses() (size int) {
 	return size
 }
 
-// postponeBlockedCloses stores the queued close events if a migration kept their handlers from running.
+// postponeBlockedCloses stores the queued close events if a migration or New kept their handlers from running.
 func (r *room) postponeBlockedCloses(event *app.Event, cause error) {
 	if blocked := findBlockedError(cause); blocked != nil && blocked.reason == blockedByStaleObject {
 		r.deferCloseHandlers()
-	} else if isBlockedByMigration(event, cause) {
+	} else if mustKeepEvent(event, cause) {
 		for _, closed := range r.turn.pendingCloses {
 			r.storeClose(closed, r.turn.getMigrationRetryTime())
 		}

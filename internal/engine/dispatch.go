@@ -70,7 +70,7 @@ func (r *room) runEvent(event *app.Event, effects *app.Effects) error {
 		}
 	} else {
 		r.discardDecodedState()
-		if r.planMigrationsAfterInterruption(event, effects) {
+		if r.planMigrationsAfterInterruption(event, effects) || r.planAfterInterruptedConstruction(event, effects) || r.planDeferredCloses(event, effects) {
 			return r.loadError
 		}
 	}
@@ -94,37 +94,16 @@ func (r *room) isStreamEndIncomplete(event *app.Event) bool {
 	return event.Kind == app.EventStreamEnd && r.hasMadeProgress
 }
 
-// dispatchInTransaction handles event, and the close events that it causes. If one of those needs an object that cannot be
-// loaded, the transaction runs again and stores them instead. A faulty child thus cannot keep its parent from closing a socket.
+// dispatchInTransaction handles event, and the close events that it causes.
 func (r *room) dispatchInTransaction(event *app.Event, effects *app.Effects) (isContinued bool, err error) {
-	hasCausedCloses := false
-	runAttempt := func(defersCloses bool) error {
-		return r.applyMigrationFailures(event, r.runTransaction(event, effects, func() error {
-			r.turn.defersCloses = defersCloses
-			defer func() { hasCausedCloses = r.turn.hasCausedCloses }()
-			if err := r.dispatchEvent(event); err != nil {
-				return err
-			}
-			isContinued = r.turn.isFrameContinued
-			if defersCloses {
-				r.deferCloseHandlers()
-			}
-			return r.runCloseHandlers()
-		}))
-	}
-	err = runAttempt(false)
-	blocked := findBlockedError(err)
-	if blocked == nil || blocked.reason == blockedByStaleObject || !hasCausedCloses {
-		return isContinued, err
-	}
-	// If the stored closes exceed the turn size, the event waits for the object too.
-	if retryErr := runAttempt(true); !errors.Is(retryErr, ErrLimitExceeded) {
-		if retryErr == nil && blocked.reason == blockedByMissingType {
-			r.reportFailure(err, effects)
+	err = r.runClosingTransaction(event, effects, func() error {
+		if err := r.dispatchEvent(event); err != nil {
+			return err
 		}
-		return isContinued, retryErr
-	}
-	return false, err
+		isContinued = r.turn.isFrameContinued
+		return r.finishCloseEvents()
+	})
+	return isContinued, err
 }
 
 func (r *room) dispatchEvent(event *app.Event) error {
@@ -177,16 +156,18 @@ func (r *room) handleFailure(event *app.Event, effects *app.Effects, cause error
 	// Closing the sender of a frame is a new event, whose handler is still owed a run.
 	closeFailure := cause
 	if isInput(event, protocol.EventFrame) {
-		closeFailure = r.runTransaction(event, effects, func() error {
+		closeFailure = r.runClosingTransaction(event, effects, func() error {
 			if r.consumeEvent(event, cause); event.Failure != nil || event.IsStorageFull {
 				r.deferCloseHandlers()
 			}
-			return r.runCloseHandlers()
+			if err := r.handleOwnClose(); err != nil {
+				return err
+			}
+			return r.finishCloseEvents()
 		})
 		if closeFailure == nil {
 			return
 		}
-		closeFailure = r.applyMigrationFailures(event, closeFailure)
 		r.reportFailure(closeFailure, effects)
 	}
 	err := r.runTransaction(event, effects, func() error {

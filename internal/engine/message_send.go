@@ -210,7 +210,7 @@ func (r *room) consumeMessageEvent(event *app.Event, cause error) {
 	switch input := event.Message; {
 	case input.IsSourceMigration():
 		r.rejectSourceMigration(cause)
-	case isBlockedByMigration(event, cause): // Without a result, the event is repeated later.
+	case isBlockedByMigration(event, cause), input.Failure != nil && isConstructionError(cause): // Without a result, the event is repeated later.
 	case input.Delivery != nil:
 		r.recordHandlerFailure(input, cause)
 	case input.Failure != nil:

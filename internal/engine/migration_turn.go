@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
 // Each migration runs in a turn of its own. For an event, an object is in one of three states:
@@ -159,7 +160,7 @@ func (r *room) planMigrations(event *app.Event, effects *app.Effects, blocked *b
 func (r *room) planMigrationsAfterInterruption(event *app.Event, effects *app.Effects) bool {
 	plan := getMigrationPlan(event)
 	plan.Pending = nil
-	needs := app.ListMigrationNeeds(event.Failure)
+	needs := listNeededObjects(event)
 	for _, need := range slices.Backward(needs) {
 		if need.Kind != app.NeedUnloadable {
 			plan.Pending = append(plan.Pending, need.Object)
@@ -225,7 +226,12 @@ func (r *room) applyMigrationFailures(event *app.Event, err error) error {
 // isBlockedByMigration reports whether an object that cannot be loaded, and not the handler, may have made event fail with cause.
 func isBlockedByMigration(event *app.Event, cause error) bool {
 	// A handler may have timed out or ended its process because of the error that it got for such an object.
-	return findBlockedError(cause) != nil || len(app.ListMigrationNeeds(event.Failure)) > 0
+	return findBlockedError(cause) != nil || len(listNeededObjects(event)) > 0
+}
+
+// listNeededObjects returns the needs for unusable objects of the turn whose interruption is event.Failure.
+func listNeededObjects(event *app.Event) []app.MigrationNeed {
+	return slicesx.Filter(app.ListMigrationNeeds(event.Failure), func(need app.MigrationNeed) bool { return need.Kind.IsForMigration() })
 }
 
 func (t *turn) getMigrationRetryTime() int64 {

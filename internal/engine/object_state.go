@@ -89,7 +89,10 @@ func (r *room) activateObject(prefix string) (*objectState, error) {
 // callObject delivers an event to the object at prefix. It discards the event if
 // the object has been deleted, which the migration of an ancestor may do just now.
 func (r *room) callObject(prefix string, call func(Handler, Object) error) error {
-	object, err := r.activateObject(prefix)
+	object, err := r.loadObject(prefix)
+	if err == nil && (object.handler == nil || r.turn.revert.isActive) {
+		err = object.constructForEvent()
+	}
 	if err == nil {
 		return call(object.handler, object.newHandle())
 	}

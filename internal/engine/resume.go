@@ -1,15 +1,14 @@
 package engine
 
 import (
-	"cmp"
 	"errors"
 
 	"github.com/mabrook-studio/roomd/internal/app"
 )
 
 // The application sees a session's previous socket close before its next one opens. Both events normally share
-// a turn. If OnClose fails, the close is consumed alone, as any other would be, and the open runs again.
-// If it needs a migration that fails, the open fails too, because postponing the close would reverse their order.
+// a turn. If OnClose exceeds the turn's size, the close is consumed alone, as any other would be, and the open runs again.
+// If it needs a migration or a New that fails, the open fails too, because postponing the close would reverse their order.
 
 var resumedStatus = CloseStatus{Code: CloseTryAgainLater, Reason: "session resumed on another socket"}
 
@@ -47,21 +46,15 @@ func (r *room) runPreviousCloseHandlers() error {
 	}
 	r.turn.isClosingPreviousSocket = true
 	defer func() { r.turn.isClosingPreviousSocket = false }()
-	if err := func() (err error) {
-		defer recoverPanic(&err)
-		if err := r.runCloseHandlers(); err != nil {
-			return err
-		}
-		return cmp.Or(r.turn.failure, r.turn.checkSize()) // A handler may have ignored these.
-	}(); err != nil {
-		return previousCloseError{replaceFaultyError(err)}
+	if err := r.runCloseHandlers(); err != nil {
+		return previousCloseError{err}
 	}
 	return nil
 }
 
 // consumePreviousClose reports whether cause is a failure of the previous socket's OnClose, and that socket is now removed.
 func (r *room) consumePreviousClose(event *app.Event, effects *app.Effects, cause error) bool {
-	if _, isPreviousClose := errors.AsType[previousCloseError](cause); !isPreviousClose || findBlockedError(cause) != nil {
+	if _, isPreviousClose := errors.AsType[previousCloseError](cause); !isPreviousClose || findBlockedError(cause) != nil || isConstructionError(cause) {
 		return false
 	}
 	r.reportFailure(cause, effects)

@@ -206,7 +206,7 @@ func (r *room) deliverTaskResult(result TaskResult) error {
 func (r *room) consumeTaskResult(event *app.Event, cause error, id uint64) {
 	var task taskRecord
 	switch isStored := r.readRecord(getTaskKey(id), &task); {
-	case isStored && isBlockedByMigration(event, cause):
+	case isStored && mustKeepEvent(event, cause):
 		task.retryTime = r.turn.getMigrationRetryTime()
 	case isStored && task.deferralEpoch != 0: // Its start has failed, so it is still owed a result.
 		task.deferralEpoch = 0

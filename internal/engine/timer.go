@@ -112,7 +112,7 @@ func (r *room) runDueTimer() error {
 func (r *room) consumeDueTimer(event *app.Event, cause error) {
 	switch due, value := r.takeDueTimer(); due.kind {
 	case timerAlarm:
-		r.retryAlarm(due, isBlockedByMigration(event, cause))
+		r.retryAlarm(due, event, cause)
 	case timerTaskCheck:
 		if id, found := r.checkTasks(); found {
 			r.consumeTaskResult(event, cause, id)

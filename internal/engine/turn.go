@@ -50,11 +50,8 @@ type turn struct {
 	size           int
 	// pendingCloses holds the sockets that were closed and whose OnClose has yet to run.
 	pendingCloses []*closeRecord
-	// hasCausedCloses says that the turn has begun to handle a close event other than its own.
-	hasCausedCloses bool
-	// defersCloses says that the turn stores those close events, except where Delete or a resume must handle them.
-	defersCloses bool
-	needs        migrationNeeds
+	closes        closeAttempt
+	needs         migrationNeeds
 	// missingType is the last error for a child of a missing type that the running function got, or nil.
 	missingType *blockedError
 	// hasCreatedHandle says that application code may have run, and changed any instance of the room.
@@ -208,6 +205,12 @@ func (r *room) runProtected(body func() error) (err error) {
 	}
 	r.turn.inlineSharedFrames()
 	return nil
+}
+
+// callAndRecover returns the error or the panic of call, which may run application code.
+func callAndRecover(call func() error) (err error) {
+	defer recoverPanic(&err)
+	return replaceFaultyError(call())
 }
 
 func recoverPanic(err *error) {
