@@ -53,7 +53,8 @@ type Type struct {
 
 	// Departure derives, from the last presence of a socket that has closed, the frame that the recipients of
 	// that presence get next. An empty frame is not sent. It runs in a turn after the one that closed the socket,
-	// even if [Handler.OnClose] is postponed. It can run more than once for a socket, but each recipient gets one frame. It may be nil.
+	// even if [Handler.OnClose] is postponed. It can run more than once for a socket, but each recipient gets one frame.
+	// It also runs for the values of open sockets, when a recipient loses their [PresenceRelay.Tag]. It may be nil.
 	Departure func(last Frame) (Frame, error)
 
 	// OnToken runs when a client replaces the token of an open socket, in order with its frames. request is the socket's
