@@ -35,8 +35,11 @@ func (c *httpConn) serveRequest() {
 // admitRequest is the last step before a room learns of the request.
 func (c *httpConn) admitRequest(authorizationError error) {
 	c.applyTypeSettings()
+	settingsRefusal, lacksSettings := c.worker.findSettingsRefusal(c.room.Type())
 	switch w := c.worker; {
 	case c.state == httpClosed:
+	case lacksSettings && !w.isDraining && (authorizationError == nil || c.isUpgrade): // They also decide how a socket is refused.
+		c.refuseRequest(settingsRefusal)
 	case c.needsTokenSearch(authorizationError):
 		c.beginTokenSearch(authorizationError)
 	case errors.Is(authorizationError, auth.ErrUnavailable):
@@ -46,8 +49,6 @@ func (c *httpConn) admitRequest(authorizationError error) {
 		c.refuseUnauthorized(authorizationError)
 	case w.isDraining:
 		c.refuseRequest(refuseDraining)
-	case w.view == nil:
-		c.refuseRequest(closeNotMember)
 	case int(w.gateway.connectionCount.Load()) > w.config.MaxSockets:
 		c.refuseRequest(refuseGatewayFull)
 	case w.isUnknownType(c.room.Type()):

@@ -24,22 +24,14 @@ func TestLimitsBeforeTheFirstMessageAreRetryable(t *testing.T) {
 }
 
 func TestSocketWhoseMessagesCannotBeSearchedIsRefusedTemporarily(t *testing.T) {
-	for name, disrupt := range map[string]func(*cluster, *scriptedHost){
-		"drain": func(c *cluster, _ *scriptedHost) {
-			for _, w := range c.gateway.workers {
-				w.isDraining = true
-			}
-		},
-		"no host": func(c *cluster, host *scriptedHost) { c.controller.RemoveMember(host.ID) },
-	} {
-		c, host := startTokenCluster(t, Config{}, false)
-		disrupt(c, host)
-		c.RunFor(settleTime)
-		for _, target := range []string{tokenRoom, "document"} {
-			client := c.dialSocket(target, "")
-			c.RunFor(time.Second)
-			assert.ErrorContains(t, client.err, "503", name)
-		}
+	c, _ := startTokenCluster(t, Config{}, false)
+	for _, w := range c.gateway.workers {
+		w.isDraining = true
+	}
+	for _, target := range []string{tokenRoom, "document"} {
+		client := c.dialSocket(target, "")
+		c.RunFor(time.Second)
+		assert.ErrorContains(t, client.err, "503")
 	}
 }
 

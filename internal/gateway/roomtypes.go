@@ -26,25 +26,24 @@ func (w *worker) retainRoomTypes() {
 	}
 }
 
-// updateTypeSettings follows a new view. A type without a host keeps its message limit and its settings for new tokens,
+// updateTypeSettings follows a new view. A type without a host keeps the settings of its last one,
 // because a socket that joins before the next host does has them for its whole life.
-func (w *worker) updateTypeSettings() {
-	for name, previous := range w.typeSettings {
-		w.typeSettings[name] = protocol.TypeSettings{
-			MaxMessageSize: previous.MaxMessageSize, HandlesTokens: previous.HandlesTokens, SpeaksHocuspocus: previous.SpeaksHocuspocus,
-		}
-	}
-	maps.Insert(w.typeSettings, w.view.IterateTypeSettings())
-}
+func (w *worker) updateTypeSettings() { maps.Insert(w.typeSettings, w.view.IterateTypeSettings()) }
 
-// findMessageRefusal returns the reason why the messages of a socket of roomType cannot be searched for
-// its token or ID now. Without a host of the type, it is unknown whether they may have one.
-func (w *worker) findMessageRefusal(roomType string) (refusal closure, isFound bool) {
-	switch {
-	case w.isDraining:
-		return refuseDraining, true
-	case w.view == nil:
+// findSettingsRefusal returns a temporary refusal if the settings of roomType are unknown, as on a gateway
+// that has started during an outage of its hosts. The defaults could admit an invalid request, or refuse a valid one permanently.
+func (w *worker) findSettingsRefusal(roomType string) (refusal closure, isFound bool) {
+	if w.view == nil {
 		return closeNotMember, true
 	}
-	return closeHandoffTimeout, w.findHostOfType(roomType, nil) == nil && !w.isUnknownType(roomType)
+	_, hasSettings := w.typeSettings[roomType]
+	return closeHandoffTimeout, !hasSettings && !w.isUnknownType(roomType)
+}
+
+// findMessageRefusal returns the reason why the messages of a socket of roomType cannot be searched for its token or ID now.
+func (w *worker) findMessageRefusal(roomType string) (refusal closure, isFound bool) {
+	if w.isDraining {
+		return refuseDraining, true
+	}
+	return w.findSettingsRefusal(roomType)
 }

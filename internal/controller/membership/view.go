@@ -43,7 +43,8 @@ func NewView(view *protocol.View) *View {
 		return host.IsCanary && view.Rollout.HasState(host.Build, protocol.RolloutRunning)
 	}), view.HasHostWindows)
 	v.schemas = indexSchemas(v.byRole[protocol.RoleHost])
-	v.typeSettings = indexTypeSettings(regularHosts)
+	v.typeSettings = indexTypeSettings(v.byRole[protocol.RoleHost])
+	maps.Copy(v.typeSettings, indexTypeSettings(regularHosts))
 	return v
 }
 
@@ -59,7 +60,7 @@ func indexTypeSettings(hosts []*protocol.Member) map[string]protocol.TypeSetting
 	return byName
 }
 
-// IterateTypeSettings yields each room type with its settings on the regular host that joined last.
+// IterateTypeSettings yields each room type with its settings on the regular host that joined last, or on such a canary if only those have it.
 func (v *View) IterateTypeSettings() iter.Seq2[string, protocol.TypeSettings] {
 	return maps.All(v.typeSettings)
 }

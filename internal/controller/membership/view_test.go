@@ -121,3 +121,9 @@ func TestCanaryHostsGetOnlyTheCohortOfTheirRunningRollout(t *testing.T) {
 		}
 	}
 }
+
+func TestTypeThatOnlyCanariesHaveGetsTheirSettings(t *testing.T) {
+	hosts := buildHosts(1)
+	hosts[0].IsCanary, hosts[0].RoomTypes[0].Settings = true, (&protocol.TypeSettings{MaxMessageSize: 1}).Encode()
+	require.EqualValues(t, 1, maps.Collect(NewView(&protocol.View{Members: hosts}).IterateTypeSettings())["board"].MaxMessageSize)
+}
