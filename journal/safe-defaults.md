@@ -9,7 +9,7 @@
 | A gateway on loopback admits anonymous clients | Behind a reverse proxy, every room was public. | A key or `--allow-anonymous` |
 
 **Costs.** Without the flag, a board of JSON takes [about four times](compression.md) the bandwidth of 0.6.0, as in 0.5.0.
-Every socket with a token now has a timer and a small record. A client that cannot be asked reconnects once per token.
+Every socket with a token now has a timer and a record of 104 bytes. A client that cannot be asked reconnects once per token.
 
 ## Compression per gateway
 

@@ -157,7 +157,7 @@ func (s *socket) applyOutput(output *protocol.Output) {
 		if s.session != nil {
 			s.queueWelcome(output)
 		} else {
-			s.decoder.SetMaxMessageSize(s.stream.worker.getMaxMessageSize(s.stream.room)) // Its type may have had no host at the upgrade.
+			s.decoder.SetMaxMessageSize(s.stream.worker.getMaxMessageSize(s.stream.room)) // It can have changed since the upgrade.
 			s.resumeInput()
 		}
 	case protocol.OutputRebind:

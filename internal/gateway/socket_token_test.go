@@ -154,14 +154,10 @@ func TestSocketThatJoinsWhileItsTypeHasNoHostSendsItsRequestWithANewToken(t *tes
 	assert.Equal(t, "color=red", events[1].Request.Query)
 }
 
-// replaceHost replaces the host of the type "document" with one that has settings. If onRemoved is set, it runs while the type has no host.
-func (c *documentCluster) replaceHost(settings protocol.TypeSettings, onRemoved func()) {
+// replaceHost replaces the host of the type "document" with one that has settings.
+func (c *documentCluster) replaceHost(settings protocol.TypeSettings) {
 	c.controller.RemoveMember(c.documentHost.ID)
 	c.RunFor(settleTime)
-	if onRemoved != nil {
-		onRemoved()
-		c.RunFor(settleTime)
-	}
 	c.documentHost = c.startUnlistedHost()
 	c.documentHost.RoomTypes = []protocol.RoomType{{Name: "document", Settings: settings.Encode()}}
 	c.controller.AddMember(c.documentHost.Member)
@@ -171,7 +167,7 @@ func (c *documentCluster) replaceHost(settings protocol.TypeSettings, onRemoved 
 func TestOnlyATokenMayExceedTheMessageLimitOfItsType(t *testing.T) {
 	const limit = 64
 	c := startDocumentCluster(t, Config{})
-	c.replaceHost(protocol.TypeSettings{MaxMessageSize: limit}, nil)
+	c.replaceHost(protocol.TypeSettings{MaxMessageSize: limit})
 	for _, kind := range []string{"m", "v", "p"} {
 		client := c.dialSocket("document/a?roomd_attempt=1&roomd_features=transfer,refresh&token="+signClaims(t, nil), subprotocol.Name)
 		c.RunFor(time.Second)
@@ -183,13 +179,16 @@ func TestOnlyATokenMayExceedTheMessageLimitOfItsType(t *testing.T) {
 	}
 }
 
-func TestSocketThatJoinsWhileItsTypeHasNoHostGetsTheMessageLimitOfTheNextHost(t *testing.T) {
-	c := startDocumentCluster(t, Config{MaxFrameSize: 100})
-	var session, plain *client
-	c.replaceHost(protocol.TypeSettings{MaxMessageSize: 1000}, func() { session = c.dialSocket("document/a", subprotocol.Name) })
-	c.replaceHost(protocol.TypeSettings{MaxMessageSize: 2000}, func() { plain = c.dialSocket("document/b", "") })
+func TestSocketGetsTheMessageLimitOfTheHostThatAcceptsIt(t *testing.T) {
+	c := startDocumentCluster(t, Config{})
+	c.replaceHost(protocol.TypeSettings{MaxMessageSize: 100})
+	c.documentHost.isHolding = true
+	session, plain := c.dialSocket("document/a", subprotocol.Name), c.dialSocket("document/b", "")
+	c.RunFor(settleTime)
+	require.True(t, session.isOpen && plain.isOpen)
+	c.replaceHost(protocol.TypeSettings{MaxMessageSize: 1000})
 	session.sendText("m" + strings.Repeat("x", decodeWelcome(t, session).MaxFrameSize))
-	plain.sendText(strings.Repeat("x", 2000))
+	plain.sendText(strings.Repeat("x", 1000))
 	c.RunFor(time.Second)
 	assert.Contains(t, session.messages, "a1")
 	assert.False(t, plain.isClosed(), plain.reason)
