@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -96,7 +97,10 @@ func TestInvalidNewTokenClosesBeforeLaterFrames(t *testing.T) {
 	}
 }
 
-func TestExpiryEndsOnlyItsOwnDocument(t *testing.T) {
+// Tokens are verified by the real clock, which synctest stops at a whole second.
+func TestExpiryEndsOnlyItsOwnDocument(t *testing.T) { synctest.Test(t, checkExpiryOfOneDocument) }
+
+func checkExpiryOfOneDocument(t *testing.T) {
 	c := startDocumentCluster(t, Config{})
 	client := c.openSocket("document?color=red")
 	client.sendHandshake("0", signClaims(t, nil))
