@@ -19,7 +19,7 @@ func (c *Controller) loadRecord() (err error) {
 	c.cluster.recorded, c.cluster.expectedCluster = stored.ClusterRecord, stored.Cluster
 	c.cluster.recoveries, c.cluster.gatewayRoster = stored.Recoveries, stored.GatewayRoster
 	c.cluster.acknowledgedCommits.AddCommits(&stored.Acknowledged)
-	c.witness = witness.Restore(c.loop.Rand(), stored.Shards, stored.Commits)
+	c.witness = witness.Restore(c.loop.Rand(), stored.DurableState)
 	c.config.Logger.Info("opened the record", "directory", c.config.DataDir, "cluster", formatCluster(stored.Cluster))
 	return nil
 }
@@ -29,7 +29,7 @@ func (c *Controller) saveRecord() {
 	current := record.Record{ClusterRecord: c.cluster.recorded}
 	if current.Cluster != 0 {
 		current.Recoveries, current.GatewayRoster = c.cluster.recoveries, c.cluster.gatewayRoster
-		current.Shards, current.Commits = c.witness.GetDurableState()
+		current.DurableState = c.witness.GetDurableState()
 		current.Acknowledged = *c.cluster.acknowledgedCommits.ListChanges(current.Cluster, math.MaxUint64)
 	}
 	c.recordFile.SaveIfDue(&current)
@@ -38,10 +38,9 @@ func (c *Controller) saveRecord() {
 	}
 }
 
-// isSyncingRecoveries reports whether a forced recovery is not in the record yet, and will be soon.
-func (c *Controller) isSyncingRecoveries() bool {
-	return c.cluster.recorded.Cluster != 0 && c.recordFile.GetWriteError() == nil &&
-		!slices.Equal(c.recordFile.GetSynced().Recoveries, c.cluster.recoveries)
+// hasUnsyncedRecovery reports whether a forced recovery is not in the record yet.
+func (c *Controller) hasUnsyncedRecovery() bool {
+	return c.cluster.recorded.Cluster != 0 && !slices.Equal(c.recordFile.GetSynced().Recoveries, c.cluster.recoveries)
 }
 
 // describeRecordError returns "" unless the last write of the record has failed.

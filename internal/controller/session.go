@@ -139,7 +139,9 @@ func (s *session) sendAttestation() {
 	if c.cluster.uptime < hostReportDelay { // An attestation ends the wait of a restarted replica for evidence.
 		return
 	}
-	if c.isSyncingRecoveries() { // An attestation also tells the source of a forced recovery that it is recorded.
+	// An attestation also tells the source of a forced recovery that it is recorded. Restarted replicas must not wait for a failing disk.
+	attestation.IsRecordFailing = c.recordFile.GetWriteError() != nil
+	if c.hasUnsyncedRecovery() && !attestation.IsRecordFailing {
 		return
 	}
 	attestation.IsListIncomplete = c.cluster.omitsController(p)

@@ -50,6 +50,8 @@ type DiskHistory struct {
 	LedShards []ShardRecord
 	// GrowingShards are those for which the store needs [Attestation.SyncedCommits].
 	GrowingShards []ShardID
+	// ReplicatedCommits has, for each shard that the store leads, a commit that every member has synced.
+	ReplicatedCommits CommitPositions
 }
 
 // visitTrailingFields visits the fields that are at the end of a [Report].
@@ -88,6 +90,10 @@ type Attestation struct {
 	Shards []ShardRecord
 	// SyncedCommits are those on the controller's disk, for [DiskHistory.GrowingShards].
 	SyncedCommits CommitPositions
+	// ReplicatedCommits are the highest [DiskHistory.ReplicatedCommits] of [DiskHistory.RecoveringShards].
+	ReplicatedCommits CommitPositions
+	// IsRecordFailing says that the controller cannot write its record, which may therefore lack Generations.
+	IsRecordFailing bool
 }
 
 // HasChangedSince reports whether m must be sent on a link whose last attestation was previous.
@@ -96,6 +102,8 @@ func (m *Attestation) HasChangedSince(previous *Attestation) bool {
 		m.IsListIncomplete != previous.IsListIncomplete ||
 		!slices.Equal(m.Generations, previous.Generations) ||
 		!previous.Commits.HasAllShards(m.Commits) ||
+		!previous.ReplicatedCommits.HasAllShards(m.ReplicatedCommits) ||
+		m.IsRecordFailing != previous.IsRecordFailing ||
 		!AreSameRecords(m.Shards, previous.Shards) ||
 		!slices.Equal(m.SyncedCommits, previous.SyncedCommits)
 }
@@ -113,5 +121,9 @@ func (m *Attestation) VisitFields(c *wire.Codec) {
 	if c.HasMore() {
 		wire.List(c, &m.Shards)
 		m.SyncedCommits.VisitFields(c)
+	}
+	if c.HasMore() {
+		m.ReplicatedCommits.VisitFields(c)
+		wire.Bool(c, &m.IsRecordFailing)
 	}
 }

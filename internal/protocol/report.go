@@ -126,6 +126,9 @@ func (m *Report) VisitFields(c *wire.Codec) {
 	if c.HasMore() {
 		wire.Optional(c, &m.RolloutRooms)
 	}
+	if c.HasMore() {
+		m.DiskHistory.ReplicatedCommits.VisitFields(c)
+	}
 }
 
 // ControllerReport lets controllers agree on which of them may stop.

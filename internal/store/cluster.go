@@ -54,7 +54,8 @@ func (s *Store) adoptView(view *protocol.View) {
 func (s *Store) savePendingView() {
 	view := s.cluster.pendingView
 	// View 1 must not stay on disk, because it lets a controller bootstrap emptied stores.
-	if saved := s.cluster.view; saved != nil && (saved.Version > 1 || view.Version == 1) && hasSameStorage(saved, view) && hasSameGateways(saved, view) {
+	if saved := s.cluster.view; saved != nil && (saved.Version > 1 || view.Version == 1) && hasSameStorage(saved, view) && hasSameGateways(saved, view) &&
+		!hasReleasedRoom(saved, view) {
 		s.finishSave(view, nil)
 		return
 	}
@@ -104,6 +105,11 @@ func hasSameStorage(a, b *protocol.View) bool {
 // hasSameGateways is a condition of skipping a save, because a forced recovery may have only this view to list the gateways.
 func hasSameGateways(a, b *protocol.View) bool {
 	return slices.Equal(a.BuildGatewayRoster().IDs, b.BuildGatewayRoster().IDs)
+}
+
+// hasReleasedRoom reports whether next has ended the isolation of a room. Its ID must then leave the disk, because erase does not rewrite the view.
+func hasReleasedRoom(previous, next *protocol.View) bool {
+	return slices.ContainsFunc(previous.IsolatedRooms, func(entry protocol.IsolatedRoom) bool { return next.FindIsolatedRoom(entry.Room) == nil })
 }
 
 func (s *Store) updateReplicaView() {

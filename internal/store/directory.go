@@ -166,6 +166,18 @@ func (d *dataDirectory) saveView(view *protocol.View) error {
 	return d.saveIdentity(next)
 }
 
+// eraseIsolatedRooms removes the IDs of rooms from the saved view of a decommissioned store. It blocks.
+func (d *dataDirectory) eraseIsolatedRooms() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.saved.view == nil || len(d.saved.view.IsolatedRooms) == 0 {
+		return nil
+	}
+	view := *d.saved.view
+	view.IsolatedRooms = nil
+	return d.saveIdentity(identity{d.saved.formatVersion, d.config.ID, &view})
+}
+
 func (d *dataDirectory) savePrunedFormat() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

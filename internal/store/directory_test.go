@@ -1,9 +1,11 @@
 package store_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -116,4 +118,34 @@ func TestStoreJoinsNoNewClusterBesideRenamedFiles(t *testing.T) {
 	require.NoError(t, n.disk.RemoveAll(dataDir+"/room-state.corrupt-1"))
 	require.NoError(t, n.disk.RemoveAll(dataDir+"/raft-log.corrupt-1"))
 	require.Empty(t, c.sendOrder(n.config.ID, order))
+}
+
+func TestIdentityFileLosesTheIDOfAnIsolatedRoom(t *testing.T) {
+	c := startCluster(t, 1, store.Config{})
+	n := c.nodes[2]
+	updateView := func(update func(*protocol.View)) {
+		view := *c.controller.View().View
+		view.Version++
+		update(&view)
+		c.controller.SetView(&view)
+		c.world.RunFor(5 * time.Second)
+	}
+	hasRoomID := func() bool {
+		data, err := n.disk.UnsafeGetFileDataBuffer(dataDir + "/IDENTITY")
+		require.NoError(t, err)
+		return bytes.Contains(data, []byte(room))
+	}
+	isolated := []protocol.IsolatedRoom{{Room: room}}
+	updateView(func(view *protocol.View) { view.IsolatedRooms = isolated })
+	require.True(t, hasRoomID())
+	updateView(func(view *protocol.View) { view.IsolatedRooms = nil })
+	require.False(t, hasRoomID(), "after the release")
+
+	updateView(func(view *protocol.View) {
+		view.IsolatedRooms = isolated
+		view.Shards = slices.Repeat([]protocol.ShardPlacement{{Stores: []protocol.NodeID{"store-0", "store-1"}, PreferredLeader: "store-0"}}, len(view.Shards))
+	})
+	require.True(t, hasRoomID())
+	require.Empty(t, c.sendOrder(n.config.ID, protocol.Order{Kind: protocol.OrderEraseStore}))
+	require.False(t, hasRoomID(), "after the erasure of the store")
 }

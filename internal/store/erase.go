@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -85,7 +86,9 @@ func (s *Store) eraseStore(reply func(body []byte, err error)) {
 		if err != nil {
 			sendReply(err)
 		} else {
-			s.rooms.EraseDroppedShards(func(err error) { s.finishErasure(err, sendReply) })
+			s.rooms.EraseDroppedShards(func(tableError error) {
+				s.loop.Go(func() { err = s.directory.eraseIsolatedRooms() }, func() { s.finishErasure(cmp.Or(err, tableError), sendReply) })
+			})
 		}
 	})
 }

@@ -14,7 +14,7 @@ func (s *Store) prepareRecovery(order *protocol.Order, reply func(body []byte, e
 		if s.isClosed() {
 			return
 		}
-		if err := s.checkRecoverable(order.Shard, silent); err != nil {
+		if err := s.checkRecoverable(order.Shard, silent, order.StoppedControllers); err != nil {
 			reply(nil, err)
 			return
 		}
@@ -24,10 +24,15 @@ func (s *Store) prepareRecovery(order *protocol.Order, reply func(body []byte, e
 	})
 }
 
-func (s *Store) checkRecoverable(shard protocol.ShardID, silentControllers []string) error {
+func (s *Store) checkRecoverable(shard protocol.ShardID, silentControllers, stoppedControllers []string) error {
 	if len(silentControllers) > 0 {
 		return fmt.Errorf("the controllers at %v have not recorded the recovery of shard %d, so they could let its other stores serve again; "+
 			"start or reconnect them, or make sure that they are stopped and list them in --stopped-controllers", silentControllers, shard)
+	}
+	isStopped := func(address string) bool { return slices.Contains(stoppedControllers, address) }
+	if failing := slices.DeleteFunc(s.replicas.ListFailingWitnesses(), isStopped); len(failing) > 0 {
+		return fmt.Errorf("the controllers at %v cannot write their records, so they would forget the recovery of shard %d in a restart; "+
+			"repair or replace their --data-dir, or stop them and list them in --stopped-controllers", failing, shard)
 	}
 	if slices.ContainsFunc(s.replicas.GetStatus(), func(status protocol.ReplicaStatus) bool {
 		return status.Shard == shard && status.WaitReason == ""

@@ -3,6 +3,7 @@ package record
 import (
 	"slices"
 
+	"github.com/mabrook-studio/roomd/internal/controller/witness"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
@@ -17,10 +18,8 @@ type Record struct {
 	Recoveries protocol.ForcedRecoveries
 	// GatewayRoster is that of the latest view that the controller has known of.
 	GatewayRoster protocol.GatewayRoster
-	// Shards is indexed by shard. An element is zero until a leader of that shard has reported.
-	Shards []protocol.ShardRecord
-	// Commits are the highest that a store has reported, and Acknowledged the latest that a host has.
-	Commits      protocol.CommitPositions
+	witness.DurableState
+	// Acknowledged has the latest commits that a host has reported.
 	Acknowledged protocol.AcknowledgedCommits
 }
 
@@ -40,6 +39,9 @@ func (r *versionedRecord) VisitFields(c *wire.Codec) {
 	wire.List(c, &r.Shards)
 	r.Commits.VisitFields(c)
 	r.Acknowledged.VisitFields(c)
+	if c.HasMore() { // Release 0.6.0 ignores it.
+		r.ReplicatedCommits.VisitFields(c)
+	}
 }
 
 // hasSameMembership compares everything except the commits and the roster's view.
@@ -53,15 +55,15 @@ func (r *Record) hasSameMembership(other *Record) bool {
 
 func (r *Record) hasSameCommits(other *Record) bool {
 	return r.GatewayRoster.View == other.GatewayRoster.View &&
-		slices.Equal(r.Commits, other.Commits) && slices.Equal(r.Acknowledged.Entries, other.Acknowledged.Entries)
+		slices.Equal(r.Commits, other.Commits) && slices.Equal(r.ReplicatedCommits, other.ReplicatedCommits) &&
+		slices.Equal(r.Acknowledged.Entries, other.Acknowledged.Entries)
 }
 
 // clone shares only Recoveries, GatewayRoster and the lists of voters, which are immutable.
 func (r *Record) clone() Record {
 	cloned := *r
 	cloned.ReplacedClusters = slices.Clone(r.ReplacedClusters)
-	cloned.Shards = slices.Clone(r.Shards)
-	cloned.Commits = slices.Clone(r.Commits)
+	cloned.DurableState = r.Clone()
 	cloned.Acknowledged.Entries = slices.Clone(r.Acknowledged.Entries)
 	return cloned
 }

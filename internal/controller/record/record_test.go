@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/controller/witness"
 	"github.com/mabrook-studio/roomd/internal/env/durablefile"
 	"github.com/mabrook-studio/roomd/internal/env/simenv"
 	"github.com/mabrook-studio/roomd/internal/protocol"
@@ -25,9 +26,12 @@ func newRecord() *Record {
 		ClusterRecord: protocol.ClusterRecord{Cluster: 7, ReplacedClusters: []protocol.ClusterID{5}},
 		Recoveries:    protocol.ForcedRecoveries{{Shard: 0, Generation: 4, Number: 1}},
 		GatewayRoster: protocol.GatewayRoster{View: 3, IDs: []protocol.NodeID{"g"}},
-		Shards:        []protocol.ShardRecord{{Term: 2, Revision: 1, Voters: []protocol.NodeID{"a", "b"}, MissingVoters: []protocol.NodeID{"b"}}},
-		Commits:       protocol.CommitPositions{{Generation: 4, Index: 10}},
-		Acknowledged:  protocol.AcknowledgedCommits{Cluster: 7, Entries: []protocol.CommittedEntry{{Term: 2, Index: 4, Leadership: leadership}}},
+		DurableState: witness.DurableState{
+			Shards:            []protocol.ShardRecord{{Term: 2, Revision: 1, Voters: []protocol.NodeID{"a", "b"}, MissingVoters: []protocol.NodeID{"b"}}},
+			Commits:           protocol.CommitPositions{{Generation: 4, Index: 10}},
+			ReplicatedCommits: protocol.CommitPositions{{Generation: 4, Index: 8}},
+		},
+		Acknowledged: protocol.AcknowledgedCommits{Cluster: 7, Entries: []protocol.CommittedEntry{{Term: 2, Index: 4, Leadership: leadership}}},
 	}
 }
 

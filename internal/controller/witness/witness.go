@@ -17,10 +17,22 @@ type Witness struct {
 	random      *rand.Rand
 	tokens      map[protocol.NodeID]issuedToken
 	generations protocol.Generations
-	// shards is indexed by shard.
-	shards []protocol.ShardRecord
+	durable     DurableState
 	// syncedCommits are the commits on the controller's disk.
-	commits, syncedCommits protocol.CommitPositions
+	syncedCommits protocol.CommitPositions
+}
+
+// DurableState is what the controller stores for its witness.
+type DurableState struct {
+	// Shards is indexed by shard. An element is zero until a leader of that shard has reported.
+	Shards []protocol.ShardRecord
+	// Commits and ReplicatedCommits are the highest of any [protocol.DiskHistory].
+	Commits, ReplicatedCommits protocol.CommitPositions
+}
+
+// Clone shares only the lists of voters, which are immutable.
+func (s DurableState) Clone() DurableState {
+	return DurableState{Shards: slices.Clone(s.Shards), Commits: slices.Clone(s.Commits), ReplicatedCommits: slices.Clone(s.ReplicatedCommits)}
 }
 
 type issuedToken struct {
@@ -35,16 +47,14 @@ func New(random *rand.Rand) *Witness {
 }
 
 // Restore returns a witness with a copy of what an earlier process had synced of [Witness.GetDurableState].
-func Restore(random *rand.Rand, shards []protocol.ShardRecord, commits protocol.CommitPositions) *Witness {
+func Restore(random *rand.Rand, state DurableState) *Witness {
 	w := New(random)
-	w.shards, w.commits, w.syncedCommits = slices.Clone(shards), slices.Clone(commits), slices.Clone(commits)
+	w.durable, w.syncedCommits = state.Clone(), slices.Clone(state.Commits)
 	return w
 }
 
-// GetDurableState returns what the controller must store. The results are valid until the next call of [Witness.Attest].
-func (w *Witness) GetDurableState() ([]protocol.ShardRecord, protocol.CommitPositions) {
-	return w.shards, w.commits
-}
+// GetDurableState returns what the controller must store. The result is valid until the next call of [Witness.Attest].
+func (w *Witness) GetDurableState() DurableState { return w.durable }
 
 // SetSyncedCommits takes the commits that the controller has stored. The caller must not modify them afterwards.
 func (w *Witness) SetSyncedCommits(commits protocol.CommitPositions) { w.syncedCommits = commits }
@@ -59,17 +69,19 @@ func (w *Witness) Attest(store protocol.NodeID, history protocol.DiskHistory) pr
 		w.tokens[store] = issuedToken{history.Sessions, w.random.Uint64() | 1}
 	}
 	w.generations.Merge(history.Generations)
-	w.commits.Merge(history.Commits)
+	w.durable.Commits.Merge(history.Commits)
+	w.durable.ReplicatedCommits.Merge(history.ReplicatedCommits)
 	for _, record := range history.LedShards {
 		w.mergeRecord(record)
 	}
 	attestation := protocol.Attestation{LineageToken: w.tokens[store].token, Generations: slices.Clone(w.generations)}
 	for _, shard := range history.RecoveringShards {
-		if commit := w.commits.Get(shard); history.Commits.Get(shard).IsBehind(commit) {
+		if commit := w.durable.Commits.Get(shard); history.Commits.Get(shard).IsBehind(commit) {
 			attestation.Commits.Raise(shard, commit)
 		}
-		if int(shard) < len(w.shards) && !w.shards[shard].IsZero() {
-			attestation.Shards = append(attestation.Shards, w.shards[shard])
+		attestation.ReplicatedCommits.Raise(shard, w.durable.ReplicatedCommits.Get(shard))
+		if int(shard) < len(w.durable.Shards) && !w.durable.Shards[shard].IsZero() {
+			attestation.Shards = append(attestation.Shards, w.durable.Shards[shard])
 		}
 	}
 	for _, shard := range history.GrowingShards {
@@ -79,9 +91,9 @@ func (w *Witness) Attest(store protocol.NodeID, history protocol.DiskHistory) pr
 }
 
 func (w *Witness) mergeRecord(record protocol.ShardRecord) {
-	w.shards = append(w.shards, make([]protocol.ShardRecord, max(int(record.Shard)+1-len(w.shards), 0))...)
-	if w.shards[record.Shard].IsBehind(&record) {
-		w.shards[record.Shard] = record
+	w.durable.Shards = append(w.durable.Shards, make([]protocol.ShardRecord, max(int(record.Shard)+1-len(w.durable.Shards), 0))...)
+	if w.durable.Shards[record.Shard].IsBehind(&record) {
+		w.durable.Shards[record.Shard] = record
 	}
 }
 

@@ -196,3 +196,21 @@ func TestConfirmationAfterTheLossOfAWholeMachineMustRuleOutAForcedRecovery(t *te
 	s.world.RunFor(3 * time.Second)
 	require.Contains(t, s.writeKey("later").Entries, "kept")
 }
+
+func TestForcedRecoveryNeedsTheDiskOfEveryRunningController(t *testing.T) {
+	s := startRecoveryScenario(t)
+	s.writeKey("kept")
+	s.killNodes("store-0", "store-1")
+	s.world.RunFor(3 * time.Second)
+	disk := s.cluster.findMachine("controller-1").disk
+	disk.setFull(true)
+	_, err := s.forceRecovery(admin.ForceRecoverRequest{})
+	require.ErrorContains(t, err, "[controller-1:7000] have not recorded")
+	_, err = s.forceRecovery(admin.ForceRecoverRequest{})
+	require.ErrorContains(t, err, "[controller-1:7000] cannot write their records")
+
+	disk.setFull(false)
+	s.world.RunFor(3 * time.Second)
+	s.forceAllShards("store-2")
+	require.Contains(t, s.joinBoard().Entries, "kept")
+}

@@ -47,9 +47,9 @@ type Tracker struct {
 	attestations map[string]protocol.Attestation
 	// generations are the highest of all attestations, also of a controller that has restarted since.
 	generations protocol.Generations
-	// knownCommits are the highest that a source other than the disk has stated.
-	knownCommits   protocol.CommitPositions
-	pendingLogEnds deque.Deque[pendingLogEnd]
+	// knownCommits and replicatedCommits are the highest that a source other than the disk has stated.
+	knownCommits, replicatedCommits protocol.CommitPositions
+	pendingLogEnds                  deque.Deque[pendingLogEnd]
 }
 
 // peer is what only this process knows of another store.

@@ -15,6 +15,7 @@ func (t *Tracker) OnAttestation(address string, attestation *protocol.Attestatio
 	t.generations.Merge(attestation.Generations)
 	if !MustIgnoreRemoteCommits() {
 		t.AddKnownCommits(attestation.Commits)
+		t.replicatedCommits.Merge(attestation.ReplicatedCommits)
 	}
 }
 
@@ -32,6 +33,11 @@ func (t *Tracker) GetKnownCommit(shard protocol.ShardID) protocol.LogPosition {
 	return t.knownCommits.Get(shard)
 }
 
+// GetReplicatedCommit returns the highest commit of shard that, according to a controller, every member had synced.
+func (t *Tracker) GetReplicatedCommit(shard protocol.ShardID) protocol.LogPosition {
+	return t.replicatedCommits.Get(shard)
+}
+
 // HasUnlistedWitness reports whether a controller knows of more controllers than this store.
 func (t *Tracker) HasUnlistedWitness() bool {
 	return slices.ContainsFunc(t.witnesses, func(address string) bool { return t.attestations[address].IsListIncomplete })
@@ -42,12 +48,17 @@ func (t *Tracker) GetAttestedGeneration(shard protocol.ShardID) uint64 {
 	return t.generations.Get(shard)
 }
 
-// ListWitnessesWithoutGeneration returns the addresses of the controllers that do not attest exactly generation for shard.
+// ListWitnessesWithoutGeneration returns the addresses of the controllers that have not recorded exactly generation for shard.
 func (t *Tracker) ListWitnessesWithoutGeneration(shard protocol.ShardID, generation uint64) []string {
 	return slicesx.Filter(t.witnesses, func(address string) bool {
-		attested := t.attestations[address].Generations
-		return attested.Get(shard) != generation
+		attestation := t.attestations[address]
+		return attestation.IsRecordFailing || attestation.Generations.Get(shard) != generation
 	})
+}
+
+// ListFailingWitnesses returns the addresses of the controllers that cannot write their records.
+func (t *Tracker) ListFailingWitnesses() []string {
+	return slicesx.Filter(t.witnesses, func(address string) bool { return t.attestations[address].IsRecordFailing })
 }
 
 // IsWitnessed reports whether a majority of the controllers confirm that they have run, and have met no other process of this

@@ -72,7 +72,9 @@ func (n *Node) runCheckpoint(finish func()) {
 	var encoded []Position
 	positions := map[*group]position{}
 	for _, g := range n.sortedGroups {
-		if g.phase == phaseCreating || (g.phase == phaseRunning || g.phase == phaseRecovering) && g.applied != g.durable.applied {
+		// A damaged replica's applied entries are committed too, and only a checkpoint frees their memory.
+		hasCommittedState := g.phase == phaseRunning || g.phase == phaseRecovering || g.phase == phaseDamaged && !g.isAppliedStateLost
+		if g.phase == phaseCreating || hasCommittedState && g.applied != g.durable.applied {
 			positions[g], encoded = g.position, append(encoded, g.encode(g.shard))
 		}
 	}

@@ -37,6 +37,8 @@ type testCluster struct {
 	history         map[protocol.ShardID][]uint64
 	lastValue       uint64
 	checkpointBytes int
+	// omitsReplicatedCommits makes the witnesses answer like release 0.6.0, so that two old disks must be caught by the other rules.
+	omitsReplicatedCommits bool
 }
 
 type testStore struct {

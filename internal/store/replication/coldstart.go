@@ -49,6 +49,7 @@ func (n *Node) ConfirmDisk() {
 
 // RuleOutRecovery takes an operator's word that no absent store was the source of a forced recovery.
 // A confirmed replica then needs no record from every controller. It does not overrule a recovery that is known.
+// If the word proves wrong, the replica keeps its data; see [group.isExcludedByRuledOutRecovery].
 func (n *Node) RuleOutRecovery() {
 	for _, g := range n.sortedGroups {
 		g.recovery.isRecoveryRuledOut = true
@@ -60,7 +61,7 @@ func (n *Node) RuleOutRecovery() {
 func (g *group) mayMissForcedRecovery(records continuity.RecordSummary) bool {
 	r := &g.recovery
 	hasAbsentStore := !r.newest.hasAllVoters(r.hasAnswered) || r.isUnconfirmedSoleVoter(g.listKnownStores())
-	return r.isDiskConfirmed && !r.hasProof && !r.isRecoveryRuledOut && hasAbsentStore && records.HolderCount < records.WitnessCount
+	return r.isDiskConfirmed && !r.hasProof && hasAbsentStore && records.HolderCount < records.WitnessCount
 }
 
 // isColdStart reports whether some quorum has no voter that is verified.
@@ -133,7 +134,7 @@ func (g *group) explainColdStartWait() string {
 	case verdict == coldStartHadDivergence:
 		return "release 0.6.0 stopped the replica with two histories, which it also reported after a mere pause of a leader; " +
 			`if no store has served from an earlier copy of its disk, run "roomd confirm-disks", and otherwise choose a history with force-recover --from`
-	case g.mayMissForcedRecovery(records):
+	case g.mayMissForcedRecovery(records) && !r.isRecoveryRuledOut:
 		return fmt.Sprintf("only %d of the %d controllers have answered with a record of the shard, and another may know of a forced recovery; "+
 			`start the others with their disks, or if force-recover has not run on an absent store, run "roomd confirm-disks --no-forced-recovery"`,
 			records.HolderCount, records.WitnessCount)

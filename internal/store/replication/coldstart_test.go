@@ -14,8 +14,7 @@ import (
 
 // newProcess returns the witness of a controller that starts from the present content of the disk.
 func (w *testWitness) newProcess(random *rand.Rand) *witness.Witness {
-	shards, commits := w.GetDurableState()
-	return witness.Restore(random, shards, commits)
+	return witness.Restore(random, w.GetDurableState())
 }
 
 // restartWitnesses restarts every witness on its disk.
@@ -280,6 +279,58 @@ func TestOperatorRulesOutAForcedRecoveryOnALostMachine(t *testing.T) {
 	a.node.RuleOutRecovery()
 	b.node.RuleOutRecovery()
 	cluster.commitValues(0, 3)
+}
+
+func TestReplicasKeepWhatTheyServedAfterAFalselyRuledOutRecovery(t *testing.T) {
+	cluster, a, b, source := startTripleWithThreeWitnesses(t)
+	a.powerOff()
+	b.powerOff()
+	cluster.witnesses[0].isUnresponsive, cluster.witnesses[1].isUnresponsive = true, true
+	require.NoError(t, source.node.ForceRecover(0))
+	cluster.world.RunFor(5 * time.Second)
+	source.powerOff()
+	cluster.setWitnessesUnresponsive(false)
+	cluster.witnesses[2].isUnresponsive = true
+	for _, s := range []*testStore{a, b} {
+		s.start()
+		s.node.ConfirmDisk()
+		s.node.RuleOutRecovery()
+	}
+	cluster.commitValues(0, 3)
+	cluster.world.RunFor(time.Second)
+	cluster.checkpointStores()
+
+	cluster.witnesses[2].isUnresponsive = false
+	cluster.cycleAllPower()
+	cluster.world.RunFor(10 * time.Second)
+	for _, s := range []*testStore{a, b} {
+		require.Equal(t, cluster.history[0], s.machine.values[0])
+		require.Contains(t, s.getStatus(0).WaitReason, "that confirm-disks ruled out")
+	}
+
+	source.kill()
+	require.NoError(t, a.node.ForceRecover(0))
+	cluster.world.RunFor(time.Second)
+	source.start()
+	cluster.waitUntilSettled()
+}
+
+func TestImageFromBeforeACompletedRecoveryDoesNotAskForAnother(t *testing.T) {
+	cluster, a, b, source := startTripleWithTokens(t)
+	a.powerOff()
+	b.powerOff()
+	image := a.disk.clone()
+	require.NoError(t, source.node.ForceRecover(0))
+	cluster.world.RunFor(time.Second)
+	cluster.healAll()
+	cluster.waitUntilSettled()
+	cluster.world.RunFor(time.Second)
+	a.powerOff()
+	a.disk = image
+	cluster.cycleAllPower()
+	cluster.requireWait(a, "that recovery is complete")
+	cluster.confirmDisks()
+	cluster.waitUntilSettled()
 }
 
 // The silent witness may know that init has replaced the cluster, and the empty one may have forgotten that.

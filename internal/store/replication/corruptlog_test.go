@@ -9,6 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// distinctValue and its successors occur in no header of the log.
+const distinctValue = 0x0123456789abcdef
+
 // corruptLoggedValue flips a bit of the batch that has value.
 func (s *testStore) corruptLoggedValue(value uint64) {
 	for _, name := range s.listLogSegments() {
@@ -26,7 +29,7 @@ func TestConfirmationDoesNotVouchForACorruptLog(t *testing.T) {
 	cluster, corrupt, absent, lagging := startTripleWithTokens(t)
 	cluster.setWitnessesUnresponsive(true) // Their records lag.
 	lagging.powerOff()
-	cluster.lastValue = 0x0123456789abcdef
+	cluster.lastValue = distinctValue
 	cluster.commitValues(0, 1)
 	corrupt.node.appendStartupRecord() // It stands for a later batch of another shard.
 	cluster.world.RunFor(10 * time.Millisecond)

@@ -229,3 +229,24 @@ func TestStartOnEmptyDisksKeepsTheEvidenceThatLaterOnesAreOld(t *testing.T) {
 	r.healAll()
 	r.requireWaitAcrossRestarts("a disk is old", r.a, r.b)
 }
+
+func TestTwoOldDisksWaitAlthoughTheThirdHasEveryRecordedCommit(t *testing.T) {
+	cluster, a, b, c := startTripleWithTokens(t)
+	imageA, imageB := a.disk.clone(), b.disk.clone()
+	cluster.runLoad(time.Second)
+	cluster.world.RunFor(time.Second)
+	restoreWitnesses := cluster.saveWitnessImages() // This is their last sync.
+	c.powerOff()
+	cluster.commitValues(0, 1)
+	a.powerOff()
+	b.powerOff()
+	currentDisk := b.disk
+	a.disk, b.disk = imageA, imageB
+	restoreWitnesses()
+	cluster.healAll()
+	cluster.confirmDisks()
+	cluster.requireWaitAcrossRestarts("a quorum may have lost later writes", a)
+
+	b.restartWithDisk(currentDisk)
+	cluster.waitUntilSettled()
+}

@@ -80,7 +80,8 @@ func (g *group) isForeignSender(p *peer, id protocol.ReplicaID) bool {
 
 // mustKeepData reports whether the shard has two histories, and replacement is not from a forced recovery that has chosen between them.
 func (g *group) mustKeepData(replacement configuration) bool {
-	return g.isExcludedWithoutOrder() || g.isDiverged() && replacement.Version>>generationShift <= g.configuration.Version>>generationShift
+	return g.isExcludedWithoutOrder() || g.isExcludedByRuledOutRecovery() ||
+		g.isDiverged() && replacement.Version>>generationShift <= g.configuration.Version>>generationShift
 }
 
 // announceDivergence tells every store about a diverged replica, because replicas that have a leader send no queries.

@@ -98,3 +98,13 @@ func (c *testCluster) relayLastCommit(shard protocol.ShardID) {
 		}
 	}
 }
+
+// The state machine would otherwise keep those entries in memory, and request checkpoints without end.
+func TestCheckpointStoresWhatADivergedReplicaHasApplied(t *testing.T) {
+	cluster, lostCommits := resumeFromOldDisks(t)
+	leader := cluster.findLeader(0)
+	leader.node.AddAcknowledgedCommits(lostCommits)
+	cluster.checkpointStores()
+	require.Equal(t, cluster.history[0], leader.disk.shards[0].values)
+	cluster.requireWaitAcrossRestarts(errDiverged.Error(), cluster.stores...)
+}

@@ -74,6 +74,12 @@ func (g *group) isExcludedWithoutOrder() bool {
 	return !protocol.AreHistoriesOrdered(g.shard, g.getHistory(), g.excludingHistory)
 }
 
+// isExcludedByRuledOutRecovery reports whether the replica has served after the recovery that excludes it, whose operator thus accepted no loss of those writes.
+func (g *group) isExcludedByRuledOutRecovery() bool {
+	generation := g.excludingHistory.GetLatest(g.shard).Generation
+	return generation != 0 && generation <= g.ruledOutGeneration
+}
+
 func (n *Node) stopExcludedReplicas() {
 	for _, g := range n.sortedGroups {
 		g.stopIfExcluded()
@@ -109,9 +115,14 @@ func (g *group) explainExclusion() string {
 		return "the replica has stopped and keeps its data, because the init command has replaced its cluster"
 	case g.isExcludedWithoutOrder():
 		return "the replica has stopped and keeps its data, because another forced recovery did not know of its own; " + remedy
+	case g.isExcludedByRuledOutRecovery():
+		return "the replica has stopped and keeps its data, because it has served after a forced recovery that confirm-disks ruled out; " + remedy
 	case g.isExcluded():
 		const reason = "a later forced recovery has excluded the replica"
-		const hint = "if force-recover failed after its decision, repeat it"
+		hint := "if force-recover failed after its decision, repeat it"
+		if g.excludingHistory.GetLatest(g.shard).Generation == g.env.knownRecoveries.GetLatest(g.shard).Generation {
+			hint = "that recovery is complete, and its leader replaces this replica" // A peer has reported a replica of it.
+		}
 		if silent := g.recovery.filterUnanswered(g.getPlacement().Stores); len(silent) > 0 {
 			return fmt.Sprintf("%s: no answer from %v; %s", reason, silent, hint)
 		}

@@ -349,7 +349,7 @@ func (r *faultRound) confirmIntactDisks() {
 
 // hasLostRecord reports whether the first witness lacks the record of a shard.
 func (c *testCluster) hasLostRecord() bool {
-	records, _ := c.witnesses[0].GetDurableState()
+	records := c.witnesses[0].GetDurableState().Shards
 	return len(records) < len(c.view.Shards) || slices.ContainsFunc(records, func(r protocol.ShardRecord) bool { return r.IsZero() })
 }
 

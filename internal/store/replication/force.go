@@ -20,11 +20,14 @@ const (
 	generationJitter = 256
 )
 
+func (e *environment) getClockGeneration() uint64 {
+	return uint64(min(max(e.loop.WallTime().UnixMilli()/generationPeriod.Milliseconds(), 0), maxClockGeneration))
+}
+
 // chooseNextGeneration exceeds every generation of shard that the store knows of. If every process that knew of a later one
 // has stopped, only the clock can exceed that. A wrong clock then stops the shard, but deletes nothing.
 func (n *Node) chooseNextGeneration(shard protocol.ShardID) uint64 {
-	clockGeneration := min(max(n.loop.WallTime().UnixMilli()/generationPeriod.Milliseconds(), 0), maxClockGeneration)
-	generation := max(uint64(clockGeneration), n.continuity.GetAttestedGeneration(shard), n.knownRecoveries.GetLatest(shard).Generation)
+	generation := max(n.getClockGeneration(), n.continuity.GetAttestedGeneration(shard), n.knownRecoveries.GetLatest(shard).Generation)
 	generation = max(generation, n.continuity.GetKnownCommit(shard).Generation)
 	if g := n.groups[shard]; g != nil {
 		generation = max(generation, g.getGeneration())

@@ -64,6 +64,8 @@ type group struct {
 
 	// excludingHistory is that of the peer with the highest generation above the replica's own.
 	excludingHistory protocol.ForcedRecoveries
+	// ruledOutGeneration is zero unless the replica has resumed on an operator's word that no forced recovery up to that generation exists.
+	ruledOutGeneration uint64
 }
 
 // raftLogger discards the library's log, which narrates every election. Its panics remain.

@@ -24,6 +24,8 @@ type leaderState struct {
 	deferred deferredAppend
 	// These are the results of [Node.GetSpaceLevels] as of the last tick.
 	currentSpaceLevel, lastingSpaceLevel SpaceLevel
+	// minMatchIndex is a committed index that every member, including the leader, had synced at the last tick.
+	minMatchIndex uint64
 	// record is what the controllers were last told, and recordedVersion that of its configuration.
 	record          protocol.ShardRecord
 	recordedVersion uint64
@@ -174,7 +176,9 @@ func (g *group) tickLeader() {
 // no appends are bringing them.
 func (g *group) measureFollowers() (needsHeartbeat bool) {
 	now := g.env.now
+	g.leader.minMatchIndex = g.commit
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		g.leader.minMatchIndex = min(g.leader.minMatchIndex, progress.Match)
 		f := g.getFollower(id)
 		if f == nil {
 			return

@@ -92,6 +92,9 @@ func (l *loader) OnRecord(data []byte) error {
 	l.hasRecords = true
 	if decoded.kind == recordStartup {
 		l.lineage = decoded.lineage
+		for _, known := range decoded.ranks {
+			l.node.peers.findOrAdd(known.Store).highestRank = known.Rank
+		}
 		return nil
 	}
 	r := l.replays[decoded.shard]
@@ -103,7 +106,7 @@ func (l *loader) OnRecord(data []byte) error {
 		r.id, r.hardState, r.lastKind, r.gapCount = decoded.replica, decoded.hardState, decoded.kind, l.gapCount
 		r.hasRecords = true
 		r.findings = decoded.recordFindings
-		r.recovery.lostLog = decoded.lostLog
+		r.recovery.lostLog, r.ruledOutGeneration = decoded.lostLog, decoded.ruledOutGeneration
 		if r.id == r.durable.id {
 			r.loadEntries(decoded.previous, decoded.entries)
 		}

@@ -9,6 +9,8 @@ import (
 //
 //   - A store ignores a process whose rank is below the highest that it knows for that ID.
 //   - A store passes on all ranks before it answers a query, so a peer that restarts learns them in its recovery.
+//   - A store logs each rank that it learns. No answer waits for that, but its next vote or acknowledgment does.
+//     So whatever a process commits, another voter remembers its rank, even if all of them restart together.
 //   - A process that learns of a higher rank for its own ID takes a still higher one, and repeats its recovery.
 //
 // Invariant: voters that intersect every quorum know a process's rank before it completes a recovery, and
@@ -17,7 +19,7 @@ import (
 // Suppose that A is paused, and its copy recovers with B and C, and commits an entry with B alone.
 // When A resumes, C ignores its votes and tells it the copy's rank. A then waits for an answer from B.
 //
-// The first rank is the time of the start. That saves a round trip, and keeps the order if all peers restart.
+// The first rank is the time of the start. That saves a round trip.
 
 // chooseInitialRank returns the rank of a process that knows no other.
 func (e *environment) chooseInitialRank() protocol.ProcessRank {
@@ -25,13 +27,16 @@ func (e *environment) chooseInitialRank() protocol.ProcessRank {
 }
 
 func (e *environment) buildRankAnnouncement() *protocol.RankAnnouncement {
-	ranks := []protocol.StoreRank{{Store: e.id, Rank: e.rank}}
+	return &protocol.RankAnnouncement{Ranks: append([]protocol.StoreRank{{Store: e.id, Rank: e.rank}}, e.listPeerRanks()...)}
+}
+
+func (e *environment) listPeerRanks() (ranks []protocol.StoreRank) {
 	for _, p := range e.peers.ordered {
 		if p.highestRank.Number != 0 {
 			ranks = append(ranks, protocol.StoreRank{Store: p.id, Rank: p.highestRank})
 		}
 	}
-	return &protocol.RankAnnouncement{Ranks: ranks}
+	return ranks
 }
 
 // announceChangedRanks makes the ranks precede the next message on the data link to p.
@@ -63,6 +68,7 @@ func (n *Node) raisePeerRank(p *peer, rank protocol.ProcessRank) {
 	}
 	p.highestRank = rank
 	n.rankChangeCount++
+	n.disk.countLogBytes(n.appendStartupRecord())
 	n.continuity.DiscardReplacedTokens(p.id, rank.Session)
 	for _, g := range n.sortedGroups {
 		if !g.recovery.isComplete {

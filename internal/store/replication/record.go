@@ -61,7 +61,7 @@ const (
 	recordIntact  recordKind = iota
 	recordDamaged            // the replica must never take part again
 	recordDropped            // the replica's state is being deleted
-	recordStartup            // concerns no replica; tells a log without replicas from a deleted one
+	recordStartup            // concerns no replica; tells a log without replicas from a deleted one, and is repeated at each checkpoint
 )
 
 // record is an element of the write-ahead log. It states a replica's whole hard state,
@@ -76,26 +76,31 @@ type record struct {
 	entries  []protocol.LogEntry
 	// lineage is set in a startup record, unless release 0.2.0 or an earlier one wrote it.
 	lineage uint64
+	// ranks are the highest of the other stores, in a startup record. Release 0.6.0 ignores them.
+	ranks []protocol.StoreRank
 	// recordFindings is omitted if it is zero.
 	recordFindings
 }
 
 // recordFindings is what a replica has found out about its disk, and must not forget in a restart.
-// Release 0.6.0 ignores the last two fields, and drops them from the records that it writes.
+// Release 0.6.0 ignores the fields after isDiverged, and drops them from the records that it writes.
 type recordFindings struct {
 	// These are as in [protocol.ReplicaReport].
 	lostLog                        protocol.LogExtent
 	isDiverged, isDivergenceProven bool
 	// mayLackRecords is as in [recoveryState].
 	mayLackRecords bool
+	// ruledOutGeneration is as in [group].
+	ruledOutGeneration uint64
 }
 
 func (f *recordFindings) VisitFields(c *wire.Codec) {
 	f.lostLog.VisitFields(c)
 	wire.Bool(c, &f.isDiverged)
-	if c.HasMoreIf(f.isDivergenceProven || f.mayLackRecords) {
+	if c.HasMoreIf(f.isDivergenceProven || f.mayLackRecords || f.ruledOutGeneration != 0) {
 		wire.Bool(c, &f.isDivergenceProven)
 		wire.Bool(c, &f.mayLackRecords)
+		wire.Uint(c, &f.ruledOutGeneration)
 	}
 }
 
@@ -106,6 +111,7 @@ func (g *group) getFindings() recordFindings {
 		isDiverged:         g.isDiverged() || r.hasUnprovenDivergence && !r.isComplete && g.damage == nil,
 		isDivergenceProven: g.isDiverged(),
 		mayLackRecords:     r.mayLackRecords && (!r.isComplete || !g.isLogVerified()),
+		ruledOutGeneration: g.ruledOutGeneration,
 	}
 }
 
@@ -122,6 +128,9 @@ func (r *record) VisitFields(c *wire.Codec) {
 	if r.kind == recordStartup && c.HasMore() {
 		wire.Fixed64(c, &r.lineage)
 	}
+	if r.kind == recordStartup && c.HasMore() {
+		wire.List(c, &r.ranks)
+	}
 	if r.kind != recordStartup && c.HasMoreIf(r.recordFindings != recordFindings{}) {
 		r.recordFindings.VisitFields(c)
 	}
@@ -136,7 +145,7 @@ func decodeVersioned(data []byte, value wire.Value) error {
 }
 
 func (n *Node) appendStartupRecord() (size int) {
-	return n.disk.wal.Append(&record{kind: recordStartup, lineage: n.continuity.GetLineage()})
+	return n.disk.wal.Append(&record{kind: recordStartup, lineage: n.continuity.GetLineage(), ranks: n.listPeerRanks()})
 }
 
 // appendRecord logs the hard state and the entries whose index is above after. It returns the record's size.

@@ -43,7 +43,7 @@ func (g *group) advanceRecovery() {
 	verdict := r.evaluateProof(g.env.continuity)
 	r.hasProof = verdict == proofComplete || r.hasProof && verdict != proofSuperseded
 	knownCommit := g.env.continuity.GetKnownCommit(g.shard)
-	if logEnd.Index < commit || r.evaluateLoss(g.findBestLog(), knownCommit) != lossNotEvident {
+	if logEnd.Index < commit || g.evaluateLoss() != lossNotEvident {
 		return
 	}
 	g.detectOldDisk()
@@ -74,6 +74,9 @@ func (g *group) advanceRecovery() {
 	}
 	if r.isFromDisk && knownCommit == r.initial.toLogPosition(knownCommit.Index) {
 		r.minLastIndex = knownCommit.Index
+	}
+	if r.isRecoveryRuledOut && g.mayMissForcedRecovery(g.env.continuity.SummarizeRecords(g.shard)) {
+		g.ruledOutGeneration = g.env.getClockGeneration()
 	}
 	term = max(term, g.getRecordedTerm())
 	if r.isRestartedSoleVoter() {

@@ -100,7 +100,7 @@ func TestDamagedReplicaRejoinsUnderNewID(t *testing.T) {
 		"corrupt state": func(s *testStore, _ testDisk) { s.node.ReportCorruption(0, errors.New("checksum mismatch")) },
 		"corrupt log": func(s *testStore, _ testDisk) {
 			s.powerOff()
-			s.flipLogBit()
+			s.corruptLoggedValue(s.cluster.lastValue - 10)
 			s.start()
 		},
 		"bootstrapped again": func(s *testStore, _ testDisk) {
@@ -111,6 +111,7 @@ func TestDamagedReplicaRejoinsUnderNewID(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			cluster, _, _, c := startTriple(t)
 			backup, oldID := c.disk.clone(), c.getReplicaID(0)
+			cluster.lastValue = distinctValue
 			cluster.commitValues(0, 20)
 			cluster.waitUntilSettled()
 			damage(c, backup)

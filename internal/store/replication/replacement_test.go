@@ -106,6 +106,30 @@ func TestRestartedPeerLearnsOfAReplacementFromAnotherPeer(t *testing.T) {
 	cluster.waitUntilSettled()
 }
 
+func TestPeersThatRestartTogetherRememberAReplacement(t *testing.T) {
+	cluster, b, original, c := startTripleWithTokens(t)
+	original.process.Pause()
+	cluster.world.RunFor(time.Second)
+	clone := original.startCopy(0)
+	cluster.waitUntilSettled()
+	cluster.checkpointStores()
+
+	// Stores b and c answer each other before either has met a process with the third ID.
+	cluster.splitNetwork(b, c)
+	b.restartWithDisk(b.disk)
+	c.restartWithDisk(c.disk)
+	original.process.Resume()
+	cluster.world.RunFor(time.Second)
+	cluster.splitNetwork(original, c)
+	cluster.world.RunFor(10 * time.Second)
+	require.False(t, original.node.IsLeader(0) || c.node.IsLeader(0), "the replaced process has formed a quorum")
+	cluster.commitValues(0, 3)
+
+	clone.kill()
+	cluster.splitNetwork()
+	cluster.waitUntilSettled()
+}
+
 func TestRestartAfterABackwardClockStepKeepsItsProof(t *testing.T) {
 	cluster, a, _, c := startTripleWithTokens(t)
 	c.kill()

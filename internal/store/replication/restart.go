@@ -35,6 +35,9 @@ func (n *Node) OnAttestation(address string, attestation *protocol.Attestation) 
 	n.continuity.OnAttestation(address, attestation)
 }
 
+// ListFailingWitnesses returns those of [Config.Witnesses] that could not record a forced recovery.
+func (n *Node) ListFailingWitnesses() []string { return n.continuity.ListFailingWitnesses() }
+
 // recordVerifiedReplicas keeps the evidence current with which the next process can recover.
 func (n *Node) recordVerifiedReplicas() {
 	replicas := make([]continuity.Replica, 0, len(n.sortedGroups))

@@ -223,6 +223,7 @@ func TestLostRecordsVoidTheEvidenceUntilTheReplicaHasRecovered(t *testing.T) {
 
 func TestTwoOldCopiesWithTheirMemoriesDoNotOverruleTheThirdStore(t *testing.T) {
 	cluster, a, b, c := startTripleWithTokens(t)
+	cluster.omitsReplicatedCommits = true
 	b.kill()
 	c.kill()
 	oldB, oldC := b.copyToNewMachine(), c.copyToNewMachine()

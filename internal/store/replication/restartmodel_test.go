@@ -278,7 +278,7 @@ func (m modelState) recoverReplica(index int, peers storeSet, isWitnessed, isCon
 	knownCommit := m.getKnownCommit(index, &r)
 	_, logEnd, commit := r.summarizeReports(0, s.getLogEnd())
 	// The view on a disk names at least the members of the last configuration in its log.
-	if logEnd.Index < commit || r.evaluateLoss(bestLog{logEnd, commit}, knownCommit) != lossNotEvident ||
+	if logEnd.Index < commit || r.evaluateLoss(bestLog{logEnd, commit}, knownCommit, nil) != lossNotEvident ||
 		!isConfirmed && r.isUnconfirmedSoleVoter(m.getConfiguration(s.lastIndex).listNodes(func(protocol.Replica) bool { return true })) {
 		step = stepWait
 	}

@@ -19,6 +19,7 @@ func (n *Node) addShardRecords(history *protocol.DiskHistory) {
 		if record := g.updateShardRecord(); !record.IsZero() {
 			history.LedShards = append(history.LedShards, record)
 		}
+		history.ReplicatedCommits.Raise(g.shard, g.getReplicatedCommit())
 		if g.isGrowing() {
 			history.GrowingShards = append(history.GrowingShards, g.shard)
 		}
@@ -29,6 +30,11 @@ func (n *Node) addShardRecords(history *protocol.DiskHistory) {
 			history.GrowingShards = append(history.GrowingShards, protocol.ShardID(shard))
 		}
 	}
+}
+
+// getReplicatedCommit returns a commit that every member has synced. Members that are added later begin after it.
+func (g *group) getReplicatedCommit() protocol.LogPosition {
+	return g.configuration.toLogPosition(g.log.skipEmptyEntries(g.leader.minMatchIndex))
 }
 
 // updateShardRecord returns what a leader tells the controllers about its voters. It

@@ -50,7 +50,7 @@ func (g *group) detectOldDisk() {
 	lacksEntries := func(other *group) bool {
 		r := &other.recovery
 		return other.phase == phaseRecovering && !r.isComplete && r.isRestartedSoleVoter() &&
-			r.evaluateLoss(other.findBestLog(), g.env.continuity.GetKnownCommit(other.shard)) != lossNotEvident
+			other.evaluateLoss() != lossNotEvident
 	}
 	if r := &g.recovery; r.isRestartedSoleVoter() && !r.isComplete && !r.isOnOldDisk {
 		r.isOnOldDisk = slices.ContainsFunc(g.env.listGroups(), lacksEntries)

@@ -66,9 +66,12 @@ func (s *testStore) reportToWitnesses() {
 			w.exchangeRecoveries(s.node)
 			attestation := w.Attest(s.id, s.node.GetDiskHistory())
 			attestation.IsListIncomplete = w.knowsUnlistedWitness
+			if s.cluster.omitsReplicatedCommits {
+				attestation.ReplicatedCommits = nil
+			}
 			s.node.OnAttestation(w.address, &attestation)
-			if _, commits := w.GetDurableState(); !w.isDiskStalled {
-				w.SetSyncedCommits(slices.Clone(commits))
+			if !w.isDiskStalled {
+				w.SetSyncedCommits(slices.Clone(w.GetDurableState().Commits))
 			}
 		}
 	}
@@ -119,6 +122,7 @@ func TestTwoStoresThatRanElsewhereDoNotConfirmEachOther(t *testing.T) {
 	for name, injectFault := range witnessFaults {
 		t.Run(name, func(t *testing.T) {
 			cluster, a, b, c := startTripleWithThreeWitnesses(t)
+			cluster.omitsReplicatedCommits = true
 			cluster.witnesses[1].isUnresponsive = true
 			b.kill()
 			c.kill()
