@@ -158,6 +158,8 @@ type PeerHeartbeat struct {
 	CanServeRooms bool
 	// IsLinkOptional says that the sender keeps its links to the receiver only while that needs them.
 	IsLinkOptional bool
+	// IsStateUnverified says that the sender has not read its whole database since it learned that the receiver's is corrupt.
+	IsStateUnverified bool
 }
 
 func (*PeerHeartbeat) Type() MessageType { return TypePeerHeartbeat }
@@ -194,6 +196,9 @@ func (m *PeerHeartbeat) VisitFields(c *wire.Codec) {
 	VisitRecoveries(c, new(ForcedRecoveries)) // reserved
 	if c.HasMore() {
 		wire.Bool(c, &m.IsLinkOptional)
+	}
+	if c.HasMore() {
+		wire.Bool(c, &m.IsStateUnverified)
 	}
 }
 

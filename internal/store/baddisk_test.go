@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store"
 )
@@ -106,10 +105,10 @@ func TestCorruptHeaderOfASoleVoterFailsOnlyItsRooms(t *testing.T) {
 }
 
 func TestSoleVoterReplaysACommitOfARoomWithACorruptHeader(t *testing.T) {
-	if knownissue.ExpectFailure(t, `its state is corrupt: apply a log entry`) {
-		return
-	}
 	c, n := startSoleVoter(t)
+	view := *c.controller.View().View
+	view.Version, view.Format = view.Version+1, protocol.Format7
+	c.controller.SetView(&view)
 	rooms := c.createRandomRooms()
 	c.executeAll(newCommit(rooms[500], 1, 1))
 	c.powerOff(n)
@@ -118,6 +117,11 @@ func TestSoleVoterReplaysACommitOfARoomWithACorruptHeader(t *testing.T) {
 	c.world.RunFor(3 * time.Second)
 	require.NoError(t, n.CheckReady())
 	c.executeAll(newCommit(rooms[999], 1, 1))
+
+	c.world.RunFor(20 * time.Second) // A checkpoint releases the log.
+	c.powerOff(n)                    // This reverts the flipped byte, which was not synced.
+	c.startNode(n)
+	c.requireCommits(rooms[500], 1)
 }
 
 func TestForcedRecoveryRestartsAShardWhoseLogHasACommitOfARoomWithACorruptHeader(t *testing.T) {

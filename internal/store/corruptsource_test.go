@@ -211,12 +211,9 @@ func TestCorruptStoreKeepsItsDatabaseIfAPeerStopsSyncingLateInTheDelay(t *testin
 
 // See journal/bugs/corruption-with-two-voters-stops-all-shards.md.
 func TestShardOfTwoVotersCommitsToARoomWhoseHeaderIsCorruptOnOne(t *testing.T) {
-	if knownissue.ExpectFailure(t, `its state is corrupt: apply a log entry`) {
-		return
-	}
 	c := startCluster(t, 1, store.Config{CheckpointInterval: 10 * time.Second})
 	view := *c.controller.View().View
-	view.Version++
+	view.Version, view.Format = view.Version+1, protocol.Format7
 	placement := protocol.ShardPlacement{Stores: []protocol.NodeID{"store-0", "store-1"}, PreferredLeader: "store-1"}
 	view.Shards = slices.Repeat([]protocol.ShardPlacement{placement}, len(view.Shards))
 	c.controller.SetView(&view)
@@ -252,4 +249,17 @@ func (c *cluster) hasQuarantinedDatabase(n *storeNode) bool {
 	names, err := n.disk.List(dataDir)
 	require.NoError(c, err)
 	return slices.ContainsFunc(names, roomstate.IsQuarantineName)
+}
+
+func TestCorruptStoreKeepsItsDatabaseIfItsPeersHaveNotNoticedTheirOwnCorruption(t *testing.T) {
+	c := startCluster(t, 1, store.Config{CheckpointInterval: 10 * time.Second})
+	rooms, first := c.createRandomRooms(), c.nodes[2]
+	for _, n := range c.nodes[:2] { // Their next scrubs are hours away.
+		c.corruptHeader(n, rooms[100])
+	}
+	c.powerOff(first)
+	c.corruptHeader(first, rooms[900])
+	c.startNode(first)
+	c.world.RunFor(30 * time.Second)
+	require.False(t, c.hasQuarantinedDatabase(first), "the store has given up the last readable copy of a room")
 }

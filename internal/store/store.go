@@ -180,6 +180,7 @@ func (s *Store) openReplicas() (err error) {
 		Logger:           s.config.Logger,
 		CacheBytes:       s.config.CacheBytes,
 		SavePrunedFormat: s.directory.savePrunedFormat,
+		GetFormat:        s.getFormat,
 		GetAppliedIndex:  replication.Position.GetAppliedIndex,
 		ChangeRetention:  changeRetention,
 		OnDamage:         func(shard protocol.ShardID, cause error) { s.replicas.ReportCorruption(shard, cause) },
@@ -201,6 +202,7 @@ func (s *Store) openReplicas() (err error) {
 		OnGrowth:         s.setGrowthRecord,
 		KnownCommits:     s.growth.commits,
 		StateMachine:     stateMachine{s.rooms, s},
+		VerifyState:      s.verifyState,
 		Positions:        positions,
 		Logger:           s.config.Logger,
 		Metrics:          s.config.Metrics,
@@ -211,6 +213,14 @@ func (s *Store) openReplicas() (err error) {
 		s.closers = append(s.closers, s.replicas.Close)
 	}
 	return err
+}
+
+// getFormat returns zero while the store has no view.
+func (s *Store) getFormat() protocol.Format {
+	if s.cluster.view == nil {
+		return 0
+	}
+	return s.cluster.view.Format
 }
 
 // hasOnlyCopy reports whether a corrupt database must be kept. It is kept when its corruption is
@@ -224,6 +234,21 @@ func (s *Store) hasOnlyCopy() bool {
 		s.keptDatabaseDeadline = s.loop.Now().Add(keptDatabaseReplacementDelay)
 	}
 	return s.loop.Now() < s.keptDatabaseDeadline
+}
+
+// verifyState repeats a pass that has failed for another reason than corruption.
+func (s *Store) verifyState(done func()) {
+	s.rooms.VerifyTables(func(isIntact bool) {
+		if isIntact || s.rooms.IsUnrepairable() {
+			done()
+		} else {
+			s.loop.AfterFunc(time.Second, func() {
+				if !s.isClosed() {
+					s.verifyState(done)
+				}
+			})
+		}
+	})
 }
 
 // publishCorruption tells the metrics and the peers whether the store keeps a corrupt database.

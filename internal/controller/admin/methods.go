@@ -57,7 +57,7 @@ func checkHasView(status *Status) error {
 // The default and the limit of [InitRequest.ShardCount].
 const (
 	DefaultShardCount = 16
-	MaxShardCount     = 4096
+	MaxShardCount     = protocol.MaxDataShardCount
 )
 
 // InitRequest is the request of [Init].

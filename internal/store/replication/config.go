@@ -35,6 +35,8 @@ type Config struct {
 	KnownCommits protocol.CommitPositions
 
 	StateMachine StateMachine
+	// VerifyState, unless it is nil, reads all stored state, passes any corruption to [Node.SetStateCorrupt], and then calls done.
+	VerifyState func(done func())
 	// Positions lists the durable position of each shard in StateMachine. If the
 	// state machine has lost its data, the list is empty and the peers restore it.
 	Positions []Position
@@ -55,6 +57,9 @@ func (c *Config) applyDefaults() error {
 	}
 	if c.OnGrowth == nil {
 		c.OnGrowth = func(protocol.CommitPositions) {}
+	}
+	if c.VerifyState == nil {
+		c.VerifyState = func(done func()) { done() }
 	}
 	c.SegmentSize = cmp.Or(c.SegmentSize, 8<<20)
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 64<<20)

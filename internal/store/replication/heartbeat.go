@@ -55,6 +55,8 @@ func (n *Node) sendHeartbeat(p *peer) {
 		AcceptsEntries:  n.disk.monitor.isAcceptingEntries(n.now),
 		CanServeRooms:   n.canServeRooms(),
 		IsLinkOptional:  !p.isNeeded(n.now),
+
+		IsStateUnverified: p.verification == nil || !p.verification.isComplete,
 	}
 	n.continuity.FillHeartbeat(p.id, heartbeat)
 	p.control.Send(heartbeat)
@@ -64,6 +66,7 @@ func (n *Node) onHeartbeat(p *peer, l *link.Link, heartbeat *protocol.PeerHeartb
 	n.continuity.OnHeartbeat(p.id, heartbeat)
 	isNewRequest := heartbeat.Session != p.session || !p.demand.isRequested
 	p.recordHeartbeat(l, heartbeat, n.now)
+	n.verifyStateFor(p)
 	p.lastProcess = protocol.AbsentStore{ID: p.id, Incarnation: l.Peer().Incarnation, HasAnnouncedStop: heartbeat.IsStopping}
 	p.isLastProcessRelayed = false
 	if !p.needsLink(n.now) { // The links are about to close, after which the peer is not absent.

@@ -26,19 +26,21 @@ type peer struct {
 	appendLink *link.Link
 	dialedAt   tick
 	demand     linkDemand
+	// verification is nil unless the peer has corrupt state.
+	verification *stateVerification
 	// leaderships accumulates the next heartbeat.
 	leaderships []protocol.Leadership
 
 	// The last heartbeat, and the link that carried it.
-	heartbeatLink               *link.Link
-	lastHeartbeatAt, aliveSince tick
-	session                     uint64
-	viewVersion                 protocol.ViewVersion
-	canLead, canServeRooms      bool
-	acceptsEntries              bool
-	hasCorruptState             bool
-	spaceLevel                  SpaceLevel
-	isStopping, deniesStop      bool
+	heartbeatLink                      *link.Link
+	lastHeartbeatAt, aliveSince        tick
+	session                            uint64
+	viewVersion                        protocol.ViewVersion
+	canLead, canServeRooms             bool
+	acceptsEntries                     bool
+	hasCorruptState, isStateUnverified bool
+	spaceLevel                         SpaceLevel
+	isStopping, deniesStop             bool
 
 	// lastProcess comes from the last heartbeat, or if isLastProcessRelayed, from another store. It is zero while unknown.
 	lastProcess          protocol.AbsentStore
@@ -79,7 +81,7 @@ func (p *peer) recordHeartbeat(l *link.Link, heartbeat *protocol.PeerHeartbeat, 
 	p.heartbeatLink, p.lastHeartbeatAt = l, now
 	p.session, p.viewVersion, p.canLead = heartbeat.Session, heartbeat.View, heartbeat.CanLead
 	p.canServeRooms, p.acceptsEntries = heartbeat.CanServeRooms, heartbeat.AcceptsEntries
-	p.hasCorruptState = heartbeat.HasCorruptState
+	p.hasCorruptState, p.isStateUnverified = heartbeat.HasCorruptState, heartbeat.IsStateUnverified
 	p.spaceLevel = decodeSpaceLevel(heartbeat)
 	p.isStopping, p.deniesStop = heartbeat.IsStopping, heartbeat.DeniesStop
 	p.demand.isRequested = !heartbeat.IsLinkOptional

@@ -10,6 +10,20 @@ import (
 // leaderships where it can, and its heartbeats report the corruption, so no peer takes it for a source of repair.
 func (n *Node) SetStateCorrupt(isCorrupt bool) { n.hasCorruptState = isCorrupt }
 
+// stateVerification is a reading of this store's whole state, for a peer that will discard its own. The periodic scrub may be hours old.
+type stateVerification struct{ isComplete bool }
+
+// verifyStateFor starts one verification for each period in which p has corrupt state.
+func (n *Node) verifyStateFor(p *peer) {
+	if !p.hasCorruptState {
+		p.verification = nil
+	} else if p.verification == nil {
+		verification := &stateVerification{}
+		p.verification = verification
+		n.config.VerifyState(func() { verification.isComplete = true })
+	}
+}
+
 // redundancyState is what a store with corrupt state has learned by polling the other replicas of one shard.
 //
 // Heartbeats show only that a store runs, and the local replica may have missed changes of the configuration. Reports
@@ -105,12 +119,13 @@ func (e *environment) isRecentQuery(p *peer, queriedAt tick) bool {
 }
 
 // isRedundant reports whether the voters on other stores form a quorum that can write, and
-// one of them has the committed entries and knows of no corruption in its own state.
+// one of them has the committed entries and has just found no corruption in its own state.
 func (g *group) isRedundant() bool {
 	newest := g.recovery.newest
 	isIntact := func(r protocol.Replica) bool { return !g.env.peers.findPeer(r.Node).hasCorruptState }
 	isRepairSource := func(r protocol.Replica) bool {
-		return isVoter(r) && g.canAcknowledge(r) && isIntact(r) && g.redundancy.samples[r.Node].hasRequiredCommit
+		return isVoter(r) && g.canAcknowledge(r) && isIntact(r) && !g.env.peers.findPeer(r.Node).isStateUnverified &&
+			g.redundancy.samples[r.Node].hasRequiredCommit
 	}
 	canVote := func(r protocol.Replica) bool {
 		return g.canAcknowledge(r) && !isBeingReplaced(newest, r) && (isIntact(r) || g.env.isRepairedBefore(r.Node))

@@ -96,15 +96,15 @@ func (m *Machine) applyEntry(s *shard, index uint64, data []byte, report func(pr
 		}
 		r, err := m.getRoom(s, command.Room)
 		if err != nil {
-			return err
+			if !m.postponeCommand(s, index, command, encoded) {
+				return err
+			}
+			if report != nil { // The client repeats the command, as if it did not know the outcome.
+				report(protocol.Result{Status: protocol.StatusNotLeader})
+			}
+			continue
 		}
-		status, hasEffect := r.header.CheckCommand(command)
-		if hasEffect {
-			previous := getHeaderContent(&r.header)
-			m.applyCommand(r, command, encoded)
-			m.recordChange(r, index, command, encoded, previous)
-		}
-		if report != nil {
+		if status := m.executeCommand(r, index, command, encoded); report != nil {
 			report(r.buildResult(command.Operation, status))
 		}
 	}
@@ -114,6 +114,17 @@ func (m *Machine) applyEntry(s *shard, index uint64, data []byte, report func(pr
 	}
 	m.countRetainedEntry(s, index, entrySize)
 	return nil
+}
+
+// executeCommand applies command if its condition holds.
+func (m *Machine) executeCommand(r *room, index uint64, command *protocol.Command, encoded []byte) protocol.Status {
+	status, hasEffect := r.header.CheckCommand(command)
+	if hasEffect {
+		previous := getHeaderContent(&r.header)
+		m.applyCommand(r, command, encoded)
+		m.recordChange(r, index, command, encoded, previous)
+	}
+	return status
 }
 
 func (m *Machine) applyCommand(r *room, command *protocol.Command, encoded []byte) {

@@ -28,9 +28,10 @@ type changeCoverage struct {
 	// marks, oldest first, are the future values of startIndex.
 	marks   []changeMark
 	lineage lineage
-	// timeline and fences are stored with the coverage, and are independent of the index.
-	timeline timeline
-	fences   deferredFences
+	// timeline, fences and postponed are stored with the coverage, and are independent of the index.
+	timeline  timeline
+	fences    deferredFences
+	postponed postponedCommands
 }
 
 // changeMark says that the shard had applied index at unixMilli.
@@ -52,8 +53,11 @@ func (v *changeCoverage) VisitFields(c *wire.Codec) {
 	if c.HasMore() {
 		v.timeline.VisitFields(c)
 	}
-	if c.HasMoreIf(len(v.fences) > 0) {
+	if c.HasMoreIf(len(v.fences) > 0 || v.postponed.isUsed) {
 		v.fences.VisitFields(c)
+	}
+	if c.HasMoreIf(v.postponed.isUsed) {
+		v.postponed.VisitFields(c)
 	}
 }
 
@@ -62,7 +66,9 @@ func (s *shard) adoptCoverage(stored changeCoverage, appliedIndex uint64) {
 	s.coverage, s.storedStartIndex = stored, stored.startIndex
 	s.appliedIndex = appliedIndex
 	if stored.endIndex != appliedIndex {
-		s.coverage = changeCoverage{startIndex: appliedIndex, endIndex: appliedIndex, timeline: stored.timeline, fences: stored.fences}
+		s.coverage = changeCoverage{
+			startIndex: appliedIndex, endIndex: appliedIndex, timeline: stored.timeline, fences: stored.fences, postponed: stored.postponed,
+		}
 	}
 }
 

@@ -48,6 +48,33 @@ func TestFailedWriteOfTheCorruptionMarkerIsRepeated(t *testing.T) {
 	require.True(t, openFixture(t, fileSystem, 1).machine.IsUnrepairable())
 }
 
+func TestOnlyReadErrorsEndWithoutARepair(t *testing.T) {
+	fileSystem, fault := vfs.NewMem(), newFault(errorfs.OpFileReadAt, syscall.EIO)
+	f, flipBit := openFixtureWithTable(t, fileSystem)
+	restart := func() {
+		f.machine.Close()
+		f = openFixture(t, errorfs.Wrap(fileSystem, fault), 1)
+		f.isOnlyCopy = true
+	}
+	restart()
+	fault.On()
+	f.world.RunFor(2 * time.Minute)
+	require.True(t, f.machine.IsUnrepairable())
+	fault.Off()
+	restart()
+	require.True(t, f.machine.IsUnrepairable())
+	f.world.RunFor(time.Minute)
+	require.False(t, f.machine.IsUnrepairable())
+	restart()
+	require.False(t, f.machine.IsUnrepairable())
+
+	flipBit()
+	f.world.RunFor(2 * time.Second)
+	flipBit()
+	f.world.RunFor(2 * time.Minute)
+	require.True(t, f.machine.IsUnrepairable(), "a disk that has returned wrong content must be replaced")
+}
+
 // syncParentDirectory makes the database's directory survive a crash of fileSystem.
 func syncParentDirectory(t *testing.T, fileSystem vfs.FS) {
 	parent, err := fileSystem.OpenDir(fileSystem.PathDir(directory))

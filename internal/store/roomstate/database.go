@@ -1,12 +1,12 @@
 package roomstate
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -62,8 +62,8 @@ type database struct {
 	iterators     map[*pebble.Iterator]struct{}
 	openTables    map[*tableWriter]struct{}
 	isQuarantined bool
-	// hasCorruptionMarker says whether the directory has the file corruptionMarkerName.
-	hasCorruptionMarker bool
+	// storedEvidence is what the file corruptionMarkerName says.
+	storedEvidence corruptionEvidence
 
 	// mutex is held shared by each running job, and exclusively by the loop to set isClosed.
 	mutex    sync.RWMutex
@@ -90,6 +90,8 @@ func openDatabase(config *Config) (*database, error) {
 		L0StopWritesThreshold: l0StopWritesThreshold,
 		LBaseMaxBytes:         baseLevelBytes,
 		Logger:                pebbleLogger{config.Logger},
+
+		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{newFingerprintCollector},
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				d.panicIfExcising(info.Details)
@@ -107,7 +109,7 @@ func openDatabase(config *Config) (*database, error) {
 	if err != nil {
 		return nil, err
 	}
-	if d.hasCorruptionMarker, err = d.readCorruptionMarker(); err != nil {
+	if d.storedEvidence, err = d.readCorruptionMarker(); err != nil {
 		return nil, err
 	}
 	if d.pebble, err = pebble.Open(config.Directory, d.options); err != nil {
@@ -143,13 +145,36 @@ func (d *database) runJob(work func() error) error {
 
 // readValue decodes the value of key into value, which stays zero if key is absent.
 func (d *database) readValue(key []byte, value wire.Value) error {
-	data, closer, err := d.pebble.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
-	} else if err != nil {
+	data, err := d.readBytes(key)
+	if data == nil {
 		return err
 	}
-	return errors.Join(wire.Decode(bytes.Clone(data), value), closer.Close())
+	return wire.Decode(data, value)
+}
+
+// readBytes returns a copy of the value of key, or nil if key is absent or the read fails.
+func (d *database) readBytes(key []byte) ([]byte, error) {
+	data, closer, err := d.pebble.Get(key)
+	if err == nil {
+		defer closer.Close()
+		return append([]byte{}, data...), nil
+	} else if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	iterator, _ := d.pebble.NewIter(nil) // never fails on a DB
+	defer iterator.Close()
+	var found []byte
+	err = repeatPastCorruption(err, iterator, span{key, append(slices.Clip(key), 0)}, func() error {
+		if !iterator.First() {
+			return iterator.Error()
+		}
+		value, err := iterator.ValueAndErr()
+		if err == nil {
+			found = append([]byte{}, value...)
+		}
+		return err
+	})
+	return found, err
 }
 
 // openIterator performs no I/O. It returns nil if d is closed, in which case no job runs to use it.

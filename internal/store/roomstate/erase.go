@@ -72,6 +72,9 @@ func (m *Machine) CheckApplied(request *protocol.EraseRequest) error {
 // the last checkpoint. With includesIndexes, that covers the deleted entries of the shard's indexes, which have room IDs.
 func (m *Machine) EraseRoom(id protocol.ShardID, room protocol.RoomID, includesIndexes bool, done func(error)) {
 	spans := []span{newValueSpace(id, room).encodeSpan(nil, nil), {encodeRecordKey(id, room), encodeRecordKey(id, room+"\x00")}}
+	if s := m.shards[id]; s != nil && s.coverage.postponed.isUsed {
+		spans = append(spans, span{encodeSectionKey(id, sectionCoverage), encodeSectionKey(id, sectionCoverage+1)})
+	}
 	if includesIndexes {
 		spans = append(spans, newIndexSpace(id).encodeSpan(nil, nil), newChangeSpace(id).encodeSpan(nil, nil))
 	}

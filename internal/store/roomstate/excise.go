@@ -63,7 +63,7 @@ func (d *database) panicIfExcising(readError error) {
 		return
 	}
 	if isCorruption(readError) {
-		readError = errors.Join(readError, d.writeCorruptionMarker())
+		readError = errors.Join(readError, d.writeCorruptionMarker(classifyEvidence(readError)))
 	}
 	panic(fmt.Sprintf("roomstate: a read failed during the excision of a shard, which would delete the keys of other shards: %v", readError))
 }

@@ -65,6 +65,9 @@ func (m *Machine) openExport(request *protocol.ExportRequest, isSelected func(*r
 	if s.isDamaged {
 		return nil, errDamaged
 	}
+	if err := s.coverage.postponed.checkNone(request.ContainsRoom); err != nil {
+		return nil, err
+	}
 	bounds := span{encodeRecordKey(s.id, request.Start), encodeSectionKey(s.id, sectionRecords+1)}
 	if request.End != "" {
 		bounds.end = encodeRecordKey(s.id, max(request.Start, request.End))
@@ -261,7 +264,7 @@ func (e *Export) readPage(maxBytes int) (size int, err error) {
 		e.recent.points = e.recent.points[1:]
 	}
 	builder := pageBuilder{space: space, remainingBytes: maxBytes}
-	err = builder.mergeKeys(e.values, e.recent, false)
+	err = builder.buildPastCorruption(e.values, bounds, func() error { return builder.mergeKeys(e.values, e.recent, false) })
 	e.part.Page = builder.page
 	if builder.page.More {
 		e.nextKey = slices.Concat(builder.page.Entries[len(builder.page.Entries)-1].Key, []byte{0})

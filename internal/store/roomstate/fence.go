@@ -195,4 +195,5 @@ func (m *Machine) adoptFence(c *shardChanges) {
 	s.tombstone = c.tombstone
 	s.coverage.timeline = c.coverage.timeline
 	s.coverage.fences = c.coverage.fences
+	s.coverage.postponed = c.coverage.postponed
 }

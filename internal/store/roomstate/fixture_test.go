@@ -33,6 +33,7 @@ type fixture struct {
 	unrepairableCount int
 	damagedShards     []protocol.ShardID
 	appliedIndex      uint64
+	format            protocol.Format
 }
 
 func openFixture(t testing.TB, fileSystem vfs.FS, seed uint64) *fixture {
@@ -42,6 +43,7 @@ func openFixture(t testing.TB, fileSystem vfs.FS, seed uint64) *fixture {
 		Loop: f.world.NewProcess("store"), FS: fileSystem, Directory: directory, Logger: slog.New(slog.DiscardHandler), CacheBytes: cacheBytes,
 		OnDamage:   func(shard protocol.ShardID, _ error) { f.damagedShards = append(f.damagedShards, shard) },
 		IsOnlyCopy: func() bool { return f.isOnlyCopy }, OnUnrepairable: func() { f.unrepairableCount++ },
+		GetFormat:       func() protocol.Format { return f.format },
 		GetAppliedIndex: decodeAppliedIndex, ChangeRetention: changeRetention,
 		SavePrunedFormat: func() error {
 			f.hasPrunedFormat = true

@@ -11,9 +11,8 @@
 package roomstate
 
 import (
-	"bytes"
+	"cmp"
 	"container/list"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -54,6 +53,8 @@ type Config struct {
 	OnUnrepairable func()
 	// SavePrunedFormat runs off the loop, before a tombstone is stored. See [PrunedFormatVersion].
 	SavePrunedFormat func() error
+	// GetFormat returns the cluster's stored format.
+	GetFormat func() protocol.Format
 	// GetAppliedIndex returns the log index of position.
 	GetAppliedIndex func(position replication.Position) uint64
 	// ChangeRetention is how long the change index keeps a change, at least.
@@ -75,11 +76,11 @@ type Machine struct {
 	// historyBytes is the size of the log entries that the shards' histories retain.
 	historyBytes int
 
-	healthTimer, scrubTimer env.Timer
-	scrubPassCount          int
-	scrubCursor             uint64
-	isUnrepairable          bool
-	isClosed                bool
+	healthTimer    env.Timer
+	scrubber       scrubber
+	recheck        recheck
+	isUnrepairable bool
+	isClosed       bool
 
 	// wasCheckpointOutOfSpace makes the next checkpoint check the free space before it writes.
 	wasCheckpointOutOfSpace bool
@@ -124,13 +125,14 @@ func Open(config Config) (*Machine, []replication.Position, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("open the room database in %s: %w", config.Directory, err)
 	}
-	if m.db.hasCorruptionMarker {
+	if m.db.storedEvidence != evidenceNone {
 		m.isUnrepairable = true
+		m.recordEvidence(m.db.storedEvidence)
 		config.Logger.Error("the room database was found corrupt before the restart; serving its intact rooms until the other replicas can restore all its shards",
 			"marker", m.db.getCorruptionMarkerPath())
 	}
 	m.healthTimer = env.Repeat(config.Loop, healthCheckInterval, m.checkHealth)
-	m.scrubCursor, m.scrubTimer = scrubStart, config.Loop.AfterFunc(0, m.runScrubStep)
+	m.scrubber = scrubber{cursor: scrubStart, timer: config.Loop.AfterFunc(0, m.runScrubStep)}
 	return m, positions, nil
 }
 
@@ -144,7 +146,7 @@ func (m *Machine) GetCacheBytes() int { return m.cacheBytes }
 func (m *Machine) Close() {
 	m.isClosed = true
 	m.healthTimer.Stop()
-	m.scrubTimer.Stop()
+	m.scrubber.timer.Stop()
 	m.db.close()
 }
 
@@ -174,23 +176,14 @@ func (m *Machine) loadDatabase() (positions []replication.Position, err error) {
 }
 
 func (m *Machine) loadShards() ([]replication.Position, error) {
-	iterator := m.db.openIterator(span{end: checkpointNumberKey})
-	defer m.db.closeIterator(iterator)
-	var positions []replication.Position
-	for isValid := iterator.Last(); isValid; { // a shard's last key is its position
-		id := protocol.ShardID(binary.BigEndian.Uint32(iterator.Key()))
-		encoded, err := iterator.ValueAndErr()
-		if err != nil {
-			return nil, err
-		}
-		positions = append(positions, replication.Position{Shard: id, Encoded: bytes.Clone(encoded)})
-		if err := m.loadShard(positions[len(positions)-1]); err != nil {
-			return nil, err
-		}
-		isValid = iterator.SeekLT(encodeShardPrefix(id))
+	positions, err := m.db.scanPositions()
+	if pebble.IsCorruptionError(err) {
+		positions, err = m.db.probePositions()
 	}
-	slices.Reverse(positions)
-	return positions, iterator.Error()
+	for _, position := range positions {
+		err = cmp.Or(err, m.loadShard(position))
+	}
+	return positions, err
 }
 
 // loadShard reads what is kept in memory of the shard that is stored at position.
@@ -219,13 +212,13 @@ func (m *Machine) loadShard(position replication.Position) error {
 func (m *Machine) RevertShard(id protocol.ShardID) {
 	m.evictShard(id)
 	err := m.db.runJob(func() error {
-		encoded, closer, err := m.db.pebble.Get(encodeSectionKey(id, sectionPosition))
-		if err != nil {
+		encoded, err := m.db.readBytes(encodeSectionKey(id, sectionPosition))
+		if encoded == nil {
 			return err
 		}
-		return errors.Join(m.loadShard(replication.Position{Shard: id, Encoded: encoded}), closer.Close())
+		return m.loadShard(replication.Position{Shard: id, Encoded: encoded})
 	})
-	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+	if err != nil {
 		m.markDamaged(id, fmt.Errorf("reload the shard: %w", err))
 	}
 }
@@ -270,6 +263,8 @@ func (m *Machine) checkHealth() {
 	m.updateCompactionPacing()
 	m.dropUnusedHistories()
 	m.persistCorruption()
+	m.retryPostponedShards()
+	m.recheckReadErrors()
 	if m.isUnrepairable && !m.db.isClosed && !m.config.IsOnlyCopy() {
 		m.replaceDatabase(errKeptCorruption)
 	}
@@ -285,7 +280,10 @@ func (m *Machine) checkHealth() {
 func (m *Machine) handleCorruption(cause error) {
 	if m.db.isClosed || !m.config.IsOnlyCopy() {
 		m.replaceDatabase(cause)
-	} else if !m.isUnrepairable {
+		return
+	}
+	m.recordEvidence(classifyEvidence(cause))
+	if !m.isUnrepairable {
 		m.isUnrepairable = true
 		m.persistCorruption()
 		m.config.Logger.Error("the room database is corrupt; serving its intact rooms until the other replicas can restore all its shards", "error", cause)
@@ -321,7 +319,7 @@ func (m *Machine) openEmptyDatabase(cause error) error {
 	db, err := openDatabase(&m.config)
 	if err == nil {
 		m.db = db
-		m.isUnrepairable = false
+		m.isUnrepairable, m.recheck = false, recheck{}
 	}
 	return err
 }

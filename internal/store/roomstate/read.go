@@ -32,7 +32,8 @@ func (m *Machine) readPage(space keySpace, getLog func() writeLog, keyRange prot
 	iterator := db.openIterator(bounds)
 	builder := pageBuilder{space: space, remainingBytes: int(min(keyRange.MaxBytes, maxPageBytes))}
 	m.runJob(db, func() error {
-		return builder.buildPage(iterator, getLog(), keyRange)
+		log := getLog()
+		return builder.buildPastCorruption(iterator, bounds, func() error { return builder.buildPage(iterator, log, keyRange) })
 	}, func(err error) {
 		db.closeIterator(iterator)
 		done(builder.page, err)
@@ -45,6 +46,15 @@ type pageBuilder struct {
 	remainingBytes int
 	// nextKey is the first key that did not fit, if page.More is set.
 	nextKey []byte
+}
+
+// buildPastCorruption calls build, and if that fails, perhaps again on an empty page. bounds are those of iterator.
+func (b *pageBuilder) buildPastCorruption(iterator *pebble.Iterator, bounds span, build func() error) error {
+	initial := *b
+	return repeatPastCorruption(build(), iterator, bounds, func() error {
+		*b = initial
+		return build()
+	})
 }
 
 // buildPage first uses only the recent writes near the start of keyRange, so that a scan

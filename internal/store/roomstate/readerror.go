@@ -59,8 +59,12 @@ func (f readErrorFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	return size, err
 }
 
+func isDeviceError(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errnoCorruptFileSystem)
+}
+
 func classifyReadError(err error) error {
-	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errnoCorruptFileSystem) {
+	if isDeviceError(err) {
 		return fmt.Errorf("%w: %w", pebble.ErrCorruption, err)
 	}
 	return err

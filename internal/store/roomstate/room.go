@@ -97,7 +97,7 @@ func (m *Machine) getRoom(s *shard, id protocol.RoomID) (*room, error) {
 	s.rooms[id] = r
 	r.refreshHeader()
 	m.addToCache(r)
-	return r, nil
+	return r, m.applyPostponedCommands(r)
 }
 
 // addToCache evicts other rooms as needed, but never r.

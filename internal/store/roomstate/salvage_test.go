@@ -20,10 +20,14 @@ import (
 
 // corruptBlocks flips a bit at every occurrence of each of patterns in the oldest table.
 func corruptBlocks(t *testing.T, fileSystem vfs.FS, patterns ...[]byte) {
+	corruptBlocksOfTable(t, fileSystem, 0, patterns...)
+}
+
+func corruptBlocksOfTable(t *testing.T, fileSystem vfs.FS, tableIndex int, patterns ...[]byte) {
 	names, err := fileSystem.List(directory)
 	require.NoError(t, err)
 	slices.Sort(names)
-	table := names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })]
+	table := slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") })[tableIndex]
 	file, err := fileSystem.OpenReadWrite(fileSystem.PathJoin(directory, table), vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	defer file.Close()

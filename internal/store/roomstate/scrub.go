@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/mabrook-studio/roomd/internal/env"
 )
 
 // A scrub verifies the checksums of every table. Without it, damage in data that nobody
@@ -19,16 +21,43 @@ import (
 const (
 	scrubStepBytes    = 16 << 20
 	scrubStepInterval = time.Second
-	scrubPassInterval = 6 * time.Hour
+	// fastScrubStepInterval applies while a repair waits for the result.
+	fastScrubStepInterval = 100 * time.Millisecond
+	scrubPassInterval     = 6 * time.Hour
 	// scrubStart is the cursor of a new pass, which goes from the newest file to the oldest.
 	scrubStart uint64 = math.MaxUint64
 )
 
+// scrubber is the state of the passes.
+type scrubber struct {
+	timer     env.Timer
+	cursor    uint64
+	passCount int
+	// isStepRunning says that a job is reading, and hasFailed that one of the current pass has failed.
+	isStepRunning, hasFailed bool
+	// waiters wait for the current pass, and queuedWaiters for one that has not begun.
+	waiters, queuedWaiters []func(isIntact bool)
+}
+
 // GetScrubPassCount returns how many times every table has been verified since [Open].
-func (m *Machine) GetScrubPassCount() int { return m.scrubPassCount }
+func (m *Machine) GetScrubPassCount() int { return m.scrubber.passCount }
+
+// VerifyTables calls done with the result of a fast pass that begins after this call.
+func (m *Machine) VerifyTables(done func(isIntact bool)) {
+	s := &m.scrubber
+	s.queuedWaiters = append(s.queuedWaiters, done)
+	if !s.isStepRunning && len(s.waiters) == 0 {
+		s.timer.Reset(0)
+	}
+}
 
 func (m *Machine) runScrubStep() {
-	db, cursor := m.db, m.scrubCursor
+	s := &m.scrubber
+	if len(s.waiters) == 0 && len(s.queuedWaiters) > 0 {
+		s.waiters, s.queuedWaiters, s.cursor, s.hasFailed = s.queuedWaiters, nil, scrubStart, false
+	}
+	db, cursor := m.db, s.cursor
+	s.isStepRunning = true
 	m.runJob(db, func() (err error) {
 		cursor, err = db.verifyTables(cursor)
 		return err
@@ -36,14 +65,25 @@ func (m *Machine) runScrubStep() {
 		if err != nil && !db.isClosed { // runJob has handled corruption
 			m.config.Logger.Error("cannot verify a table of the room database", "error", err)
 		}
-		m.scrubCursor = cursor
-		if cursor == scrubStart {
-			m.scrubPassCount++
-			m.scrubTimer.Reset(scrubPassInterval)
-		} else {
-			m.scrubTimer.Reset(scrubStepInterval)
-		}
+		s.finishStep(cursor, err)
 	})
+}
+
+func (s *scrubber) finishStep(cursor uint64, err error) {
+	s.cursor, s.isStepRunning, s.hasFailed = cursor, false, s.hasFailed || err != nil
+	var finishedWaiters []func(bool)
+	interval := scrubStepInterval
+	if cursor == scrubStart {
+		s.passCount++
+		finishedWaiters, s.waiters, interval = s.waiters, nil, scrubPassInterval
+	}
+	if len(s.waiters)+len(s.queuedWaiters) > 0 {
+		interval = fastScrubStepInterval
+	}
+	s.timer.Reset(interval)
+	for _, done := range finishedWaiters {
+		done(!s.hasFailed)
+	}
 }
 
 // verifyTables reads about scrubStepBytes of the files with numbers below cursor, and returns the next cursor.

@@ -18,7 +18,15 @@ type stagedRecovery struct {
 
 // StageRecovery implements [replication.StateMachine].
 func (m *Machine) StageRecovery(position replication.Position, fence protocol.ShardFence, done func(replication.StagedRecovery, error)) {
+	if err := m.retryPostponedRooms(m.getShard(position.Shard)); err != nil {
+		m.config.Loop.Post(func() { done(nil, err) })
+		return
+	}
 	changes := m.captureChanges(position)
+	for _, r := range changes.coverage.postponed.rooms {
+		m.config.Logger.Error("the forced recovery loses the recent writes of a room whose header is corrupt", "shard", position.Shard, "room", r.id)
+	}
+	changes.coverage.postponed.rooms = nil // They would follow the fence.
 	changes.fence = &fence
 	changes.tombstone = fence.FenceTombstone(changes.tombstone)
 	changes.coverage.timeline.addForcedRecovery(m.config.Loop.WallTime(), fence)
