@@ -102,7 +102,7 @@ func (d *draft) drainHost(request admin.DrainRequest) (admin.DrainProgress, erro
 	switch {
 	case isPoll && request.Incarnation != progress.Incarnation:
 		return progress, fmt.Errorf("host %q restarted or rejoined during its drain, and takes rooms again; repeat the command", host.ID)
-	case request.HasStarted || request.View != 0 && request.View < host.undrainView:
+	case request.HasStarted || request.View != 0 && request.View < d.getListing(host).UndrainView:
 		return progress, fmt.Errorf("the drain of host %q was canceled by undrain", host.ID)
 	}
 	if reason := d.checkDrainTarget(host); reason != "" {
@@ -123,12 +123,12 @@ func (d *draft) cancelDrain(request admin.NodeRequest) (_ struct{}, err error) {
 		err = fmt.Errorf("the cluster has no node %q", request.Node)
 	case p.heartbeat.Intent != protocol.IntentServe && p.Role != protocol.RoleStore:
 		err = fmt.Errorf("%s %q is shutting down, so its drain cannot be canceled", p.Role, p.ID)
-	case d.hasState(p, protocol.MemberDraining):
-		d.editListing(p).State = protocol.MemberActive
-		p.undrainView = d.Version
 	case d.getListing(p) != nil:
-		d.editListing(p) // The new view orders this request after any drain that waits to start.
-		p.undrainView = d.Version
+		listing := d.editListing(p)
+		listing.UndrainView = d.Version // It orders this request after any drain that waits to start.
+		if listing.State == protocol.MemberDraining {
+			listing.State = protocol.MemberActive
+		}
 	}
 	return struct{}{}, err
 }

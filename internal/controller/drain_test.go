@@ -98,6 +98,20 @@ func TestUndrainEndsTheCommandsThatWait(t *testing.T) {
 	}
 }
 
+func TestUndrainOfAWaitingDrainOutlastsATakeover(t *testing.T) {
+	c := startCluster(t, 2, 3)
+	c.nodes["host-0"].host.RoomCount = 10
+	c.RunFor(5 * time.Second)
+	mustCall(c, admin.Drain, admin.DrainRequest{Host: "host-0"})
+	canceled := mustCall(c, admin.Drain, admin.DrainRequest{Host: "host-1"})
+	waiting := mustCall(c, admin.Drain, admin.DrainRequest{Host: "host-2"})
+	mustCall(c, admin.Undrain, admin.NodeRequest{Node: "host-1"})
+	c.findActive().Kill()
+	c.RunFor(5 * time.Second)
+	requireCallError(c, admin.Drain, canceled.BuildNextRequest(), "canceled by undrain")
+	require.NotEmpty(t, mustCall(c, admin.Drain, waiting.BuildNextRequest()).WaitReason)
+}
+
 func TestLastHostIsNotDrained(t *testing.T) {
 	c := startCluster(t, 1, 1)
 	host := c.nodes["host-0"]

@@ -69,8 +69,6 @@ type peer struct {
 	exit exitProbe
 	// drainingFor is how long the peer has been alive and draining.
 	drainingFor time.Duration
-	// undrainView is the view of the last undrain that this controller has applied to the peer.
-	undrainView protocol.ViewVersion
 }
 
 func (p *peer) probeIfDisconnected(endpoint *link.Endpoint) {

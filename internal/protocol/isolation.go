@@ -95,6 +95,7 @@ func (v *View) VisitTrailingFields(c *wire.Codec) {
 	if c.HasMore() {
 		wire.Bool(c, &v.HasHostWindows)
 	}
+	visitUndrainViews(c, v.Members, v.Restores != RestoreState{})
 	v.Restores.VisitTrailingFields(c)
 }
 

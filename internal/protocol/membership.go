@@ -57,6 +57,9 @@ func (m *Registration) VisitFields(c *wire.Codec) {
 	if c.HasMore() {
 		wire.Uint(c, &m.LoopCount)
 	}
+	if c.HasMoreIf(m.Member.UndrainView != 0) {
+		wire.Uint(c, &m.Member.UndrainView)
+	}
 }
 
 // Intent is what a node asks to become of its membership.

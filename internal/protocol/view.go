@@ -89,6 +89,18 @@ type Member struct {
 	RoomTypes []RoomType
 	// IsCanary says that a host takes only the rooms that [View.Rollout] assigns to its build. It is encoded by visitRollout.
 	IsCanary bool
+	// UndrainView is the view of the last undrain of Incarnation, or zero. It is encoded by visitUndrainViews.
+	UndrainView ViewVersion
+}
+
+// visitUndrainViews visits the [Member.UndrainView] of members, behind the other fields of a top-level value.
+// They are omitted if all are zero, unless hasLaterFields is set.
+func visitUndrainViews(c *wire.Codec, members []Member, hasLaterFields bool) {
+	if c.HasMoreIf(hasLaterFields || slices.ContainsFunc(members, func(member Member) bool { return member.UndrainView != 0 })) {
+		for index := range members {
+			wire.Uint(c, &members[index].UndrainView)
+		}
+	}
 }
 
 func (m *Member) VisitFields(c *wire.Codec) {

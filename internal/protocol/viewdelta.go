@@ -57,6 +57,7 @@ func (d *ViewDelta) VisitFields(c *wire.Codec) {
 	if c.HasMore() {
 		wire.Bool(c, &d.HasHostWindows)
 	}
+	visitUndrainViews(c, d.Members, d.Restores != RestoreState{})
 	d.Restores.VisitTrailingFields(c)
 }
 
