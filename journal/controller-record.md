@@ -82,8 +82,13 @@ A replica's report now says that its disk is confirmed.
 
 Afterwards every disk and memory has the same content in both runs, so no algorithm can act differently. The first run must resume unattended, so the second resumes too. Only an operator's confirmation of every
 cold start avoids that. The record's lag gives the second run a variant that needs no old controller disk: the power fails within about a second of t, before any controller has synced the write or the missing voter.
+That variant needs disks that [lack only that second's writes](bugs/two-old-disks-pass-within-the-records-lag.md).
 
 The same argument covers a store whose memory returns to a snapshot, if its later process and that process's writes reached none of the nodes that the snapshot then reaches. It equals a crash beside a lost store, which must resume.
+
+**A replaced cluster serves if most controllers return to disks from before `init`, and no other controller is reached.** Their disks and its stores are then the same as if `init` had never run, and the cluster must resume in that run.
+The new cluster's nodes could carry the list of replaced clusters in their view. But an operator may return to the replaced cluster on purpose, with emptied controllers, which then have the same record as the old disks.
+One forgotten gateway of the other cluster would stop every store of the chosen one. So only controllers count, and `status` lists such nodes as foreign.
 
 ## Cost
 
@@ -118,4 +123,4 @@ A stop of the cluster machine by machine leaves the same records as an outage be
 The first fix of the second bug started a new agent, which registered its metrics twice and panicked. The unit tests have no registry, and the script only checked that the cluster had stopped serving.
 
 Requiring a majority for `force-recover` would also fix the first bug, but the command exists for the loss of two of three machines. Keeping the data of a replica that served after a false `--no-forced-recovery`
-needs a durable mark of the confirmation in its log, and was not built.
+needs a durable mark of the confirmation in its log, which [came later](bugs/false-no-forced-recovery-deletes-later-writes.md).

@@ -31,9 +31,11 @@ The recovery assumed that the earlier process had ended.
 | A peer demands a recovery from each running process that it has not met | A store that restarted with proof, or among five, rightly recovered without that peer. |
 | The view decides | A copy recovers and commits without a controller. |
 | The replaced process exits | One pause of 400 ms would end the original beside a forgotten copy. A restart after a backward clock step needs the higher rank anyway. |
-| Ranks on disk | It needs a stored format, for the case below alone. |
 
-**Limit.** Ranks are in memory. If all other voters restart together, one can recover with the original and another with the copy, before they have exchanged those ranks.
-A partition at that moment can still fork the shard, so the failure model excludes it.
+**Ranks on disk.** At first they were only in memory, to avoid a stored format. If all other voters restarted together, they could answer each other, and then one could recover with the original and
+another with the copy. A partition at that moment forked the shard. `TestPeersThatRestartTogetherRememberAReplacement` reproduces that.
+
+A store now logs each rank that it learns, in a trailing field that 0.6.0 ignores. The first plan delayed its answers until that sync, so a peer with a full disk would have blocked every restart.
+No answer needs to wait: whatever the new process commits has a later sync on another voter, and a restarted peer learns the rank from that voter. The cost is one small record on each peer of a store that starts.
 
 **Tests.** `TestReplacedProcessRepeatsItsRecovery` and `TestRestartedPeerLearnsOfAReplacementFromAnotherPeer`. Without the fix, the original's side elects a leader in each case.

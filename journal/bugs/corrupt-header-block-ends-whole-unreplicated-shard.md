@@ -17,26 +17,35 @@ leader must not log a command that it cannot apply.
 `leader.enqueueRequest` reads the header before it queues any command, and answers `Busy` if that fails.
 
 The test of that fix took 219 s. At each checksum mismatch, Pebble searches the block for a flipped bit, on the store's loop, so retries starved the
-intact rooms. Remembering the failed rooms was not enough, because the activator reads every room of the block. `CorruptBlockFS` remembers the block
-and its checksums instead, and fails later reads of the same content at once. The test now takes 2 s.
+intact rooms. The store now [verifies blocks itself](corrupt-large-value-stalls-all-loads.md).
 
-**Still open:** if the header becomes unreadable after a command of its room was logged, and the store restarts before its next checkpoint, the replay
-ends the shard. Skipping the command would lose a confirmed write if the block became readable again, unless the stored format recorded that the room
-is lost. Overwriting the header with a value that no build decodes would record that. It was rejected, because a read error that later ends would then destroy the room,
-and a learner with an intact copy would apply the same log differently. Keeping the unapplied commands with each checkpoint avoids the first fault, and needs a new stored format.
-Logging a room's header with its first command after a checkpoint was also considered, and not built. The leader knows that header only while the room has no command
-in progress, and a checkpoint can fall between any two commands of a busy room.
+## Commands that are already logged
+
+A header can become unreadable after a command of its room was logged, and a follower gets commands whose header only the leader has read. Applying them ended the replica, and with one or two voters the shard.
+
+| Option | Verdict |
+|---|---|
+| Skip the command | Loses a confirmed write if the block becomes readable again |
+| Overwrite the header with a value that no build decodes | A read error that ends would destroy the room |
+| Log the header with a room's first command after a checkpoint | A checkpoint can fall between any two commands, and differs between replicas |
+| Store every header twice | Doubles most of each checkpoint, for every cluster |
+| **Store the room's commands in the shard's state, and apply them once the header is readable** | Chosen, from format 7 on |
+
+The room fails on that replica meanwhile, and exports that include it fail instead of returning stale values. This also ends a durable verdict without proof: an error such as `EMFILE` had marked the replica as damaged.
+
+**Still open.** A pruning changes the tombstone by the room's header, and other rooms' epochs depend on that, so it cannot wait. Neither can more than 16 MiB of commands, which every checkpoint rewrites.
+In those cases, and below format 7, the replica still stops.
 
 That shard keeps its database and serves no empty room, but `force-recover` failed at the same entry, so nothing restarted it. The forced recovery of a replica that is already
 damaged now skips the commands of rooms whose headers are corrupt, and logs each room. The operator has accepted a loss, and the rooms are
 [fenced](force-recover-discards-last-replica-for-one-corrupt-block.md) if they become readable. An intact replica still fails the command, so the read must fail in two processes before anything is skipped.
+A forced recovery tries the postponed commands once more, and drops those whose header is still corrupt, because they would otherwise follow the fence.
 
 ## Cost
 
-One more lookup in memory per command of a room that has no other in progress. The first read of a corrupt block still stalls the store for up to a
-second.
+One more lookup in memory per command of a room that has no other in progress.
 
 ## Test
 
-`TestCorruptHeaderOfASoleVoterFailsOnlyItsRooms` and `TestPebbleAnalyzesACorruptBlockOnlyOnce`. `TestSoleVoterReplaysACommitOfARoomWithACorruptHeader`
-shows the open case, as an expected failure, and `TestForcedRecoveryRestartsAShardWhoseLogHasACommitOfARoomWithACorruptHeader` its remedy.
+`TestCorruptHeaderOfASoleVoterFailsOnlyItsRooms`, `TestSoleVoterReplaysACommitOfARoomWithACorruptHeader` and `postponed_test.go`.
+`TestPruningOfAnUnreadableRoomKeepsTheReplica` shows the open case, as an expected failure, and `TestForcedRecoveryRestartsAShardWhoseLogHasACommitOfARoomWithACorruptHeader` its remedy.

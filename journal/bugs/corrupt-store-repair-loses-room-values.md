@@ -18,7 +18,11 @@ Version 2.1.7 is the newest release of Pebble. Its other excisions, in delete-on
 would need the snapshot's size in free space again, which a store that catches up on a low disk lacks. This was not measured.
 
 **Cost.** Each excision opens those tables once more. A store can neither delete nor install a replica beside a corrupt block until its database is replaced.
-A read that fails only in Pebble's seek ends the process. After a transient `EIO`, a store that cannot become redundant stays corrupt until the operator deletes the marker.
+A read that fails only in Pebble's seek ends the process, with its data intact. That is Pebble's fault, and 2.1.7 is still its newest release. The seek runs under Pebble's
+lock of the `MANIFEST` and has no way to fail, so the only alternatives are to block the whole database in that read or to delete the keys.
+
+**Read errors that end.** After a transient `EIO`, a store that could not become redundant stayed corrupt until the operator deleted the marker. The marker now says whether there were only read errors.
+If so, a whole scrub that succeeds 30 s after the last one removes it. Wrong content stays final, because a scrub cannot find a malformed value, and a disk that has returned wrong bytes should be replaced.
 
 **Tests.** `TestExcisionBesideAnUnreadableBlockKeepsOtherShards`, `TestExcisionKeepsOtherShardsIfOnlyItsOwnReadFails`,
-`TestCorruptionIsKnownAfterACrashUntilTheDatabaseIsReplaced` and `TestFailedWriteOfTheCorruptionMarkerIsRepeated`.
+`TestCorruptionIsKnownAfterACrashUntilTheDatabaseIsReplaced`, `TestOnlyReadErrorsEndWithoutARepair` and `TestFailedWriteOfTheCorruptionMarkerIsRepeated`.

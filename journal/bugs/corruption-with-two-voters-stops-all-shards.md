@@ -8,6 +8,6 @@
 
 **Fix.** The database stays [until the other voters form a quorum](restart-before-force-recover-discards-last-replica.md), and the intact store leads meanwhile. In the same scenario, 40 of 40 rooms open, and the third store completes the repair.
 
-**Limit.** If a command then changes a room whose header the corrupt store cannot read, that replica stops. With two voters, its shard waits for `force-recover` from the intact store.
+**Limit.** If a command then changes a room whose header the corrupt store cannot read, that replica [postpones it](corrupt-header-block-ends-whole-unreplicated-shard.md#commands-that-are-already-logged). If it cannot, it stops, and with two voters its shard waits for `force-recover` from the intact store.
 
-**Tests.** `TestCorruptStoreOfTwoVotersIsRepairedOnceAThirdHasJoined`. `TestShardOfTwoVotersCommitsToARoomWhoseHeaderIsCorruptOnOne` shows the limit, as an expected failure.
+**Tests.** `TestCorruptStoreOfTwoVotersIsRepairedOnceAThirdHasJoined` and `TestShardOfTwoVotersCommitsToARoomWhoseHeaderIsCorruptOnOne`.

@@ -10,7 +10,9 @@
 
 A database that cannot be opened is still renamed at startup. A store without state of a shard now refuses to force it while it has renamed files, so no room opens empty beside its last copy unless the operator moves that away.
 
-**Limit.** A peer whose scrub has not reached its own corrupt block counts as intact. It then keeps its database, so only the rooms of that block need the renamed directory.
+**Corruption that a peer had not noticed.** A peer counted as intact although its last scrub could be six hours old. If both peers were corrupt, the store gave up the last readable copy of their rooms.
+A peer that learns of the corruption now verifies all its tables at once, and only then counts as the source. That delays a repair by the peer's size divided by about 160 MiB/s, while the corrupt store still votes.
+A block that fails after its verification cannot be foreseen, so the renamed directory is still kept. The test is `TestCorruptStoreKeepsItsDatabaseIfItsPeersHaveNotNoticedTheirOwnCorruption`.
 
 **Cost.** An ordinary repair begins about 6 s later, and waits while any shard of the store lacks such a quorum. A cluster of two stores keeps serving with the corrupt database instead of stopping, and does not repair it by itself.
 

@@ -17,9 +17,9 @@ result, and fails if an `undrain` followed that view.
 
 ## Cost
 
-The requests have new optional fields, and `undrain` always commits a view. The cancellation of a drain that had not started is kept in the
-controller's memory, so a takeover before the next poll, 250 ms later, forgets it.
+The requests have new optional fields, and `undrain` always commits a view. The view lists each node's last `undrain`. At first that was in the
+controller's memory, so a takeover before the next poll, 250 ms later, forgot it.
 
 ## Test
 
-`TestUndrainEndsTheCommandsThatWait`.
+`TestUndrainEndsTheCommandsThatWait` and `TestUndrainOfAWaitingDrainOutlastsATakeover`.

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/store/replication"
 )
@@ -102,9 +103,6 @@ func TestCommandsThatCannotWaitEndTheReplica(t *testing.T) {
 			f.format = protocol.Format6
 			f.applyCommands(1, commit)
 		},
-		"a pruning": func(f *unreadableFixture) {
-			f.applyCommands(1, protocol.Command{Operation: protocol.OpPrune, Room: room, Epoch: 1})
-		},
 		"too many bytes": func(f *unreadableFixture) {
 			large := commit
 			large.Batch.Writes = []protocol.Write{{Key: []byte("key"), Value: make([]byte, 9<<20)}}
@@ -117,4 +115,14 @@ func TestCommandsThatCannotWaitEndTheReplica(t *testing.T) {
 			require.Equal(t, []protocol.ShardID{1}, f.damagedShards)
 		})
 	}
+}
+
+// See journal/bugs/corrupt-header-block-ends-whole-unreplicated-shard.md.
+func TestPruningOfAnUnreadableRoomKeepsTheReplica(t *testing.T) {
+	if knownissue.ExpectFailure(t, "the replica has stopped") {
+		return
+	}
+	f := openUnreadableFixture(t, syscall.EIO)
+	f.applyCommands(1, protocol.Command{Operation: protocol.OpPrune, Room: room, Epoch: 1})
+	require.Empty(t, f.damagedShards, "the replica has stopped")
 }
