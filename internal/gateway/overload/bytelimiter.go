@@ -24,7 +24,7 @@ const (
 	// An update changes the capacity by capacityGain for a queue that is empty or twice the target, and lowers it by at most maxDecrease.
 	capacityGain = 0.03
 	maxDecrease  = 0.06
-	// Each consecutive update without a queue adds gainIncrease to the gain, up to maxGain.
+	// Each consecutive update whose delay is well below the target adds gainIncrease to the gain, up to maxGain.
 	gainIncrease = 0.01
 	maxGain      = 0.25
 	// demandHorizon is the number of updates over which the output is averaged.
@@ -40,7 +40,7 @@ type byteLimiter struct {
 	demand, capacity, rate float64
 	byteCount              int // since the last update
 	lastDelay              time.Duration
-	emptyUpdateCount       int // consecutive ones without a queue
+	emptyUpdateCount       int // consecutive ones well below the target, which a delay that no limit shortens also is once the target has risen
 }
 
 func (b *byteLimiter) isLimiting() bool          { return b.capacity > 0 }
@@ -73,7 +73,7 @@ func (b *byteLimiter) updateRate(queueDelay, lag time.Duration) {
 		b.capacity *= 1 - relativeExcess*min(capacityGain+gainIncrease*float64(b.emptyUpdateCount), maxGain)
 	}
 	b.emptyUpdateCount++
-	if queueDelay >= flow.TargetDelay/2 {
+	if excess >= -flow.TargetDelay/2 {
 		b.emptyUpdateCount = 0
 	}
 	predictedExcess := excess + growthHorizon*max(queueDelay-b.lastDelay, 0)
