@@ -16,6 +16,8 @@ const (
 	turnWork     = 2000
 	deliveryWork = 200
 	byteWork     = 1
+	// Rooms with timers are shed only if they provide the ordered load divided by minTimerShedDivisor.
+	minTimerShedDivisor = 4
 )
 
 // workMeter estimates a room's recent CPU use: the measured time of its turns, and the loop's work for their effects.
@@ -73,9 +75,10 @@ func (h *Host) listShedCandidates(resource protocol.Resource) (candidates []shed
 // It never exceeds a share, because that would only move the overload.
 func (h *Host) shedLoad(order *protocol.Order, done func()) {
 	candidates, totalLoad := h.listShedCandidates(order.Resource)
-	remaining := make([]int, len(order.Shares))
+	remaining, orderedLoad := make([]int, len(order.Shares)), 0
 	for index, share := range order.Shares {
 		remaining[index] = totalLoad * int(share.Permille) / 1000
+		orderedLoad += remaining[index]
 	}
 	moveCount := 0
 	finishMove := func(error) {
@@ -84,19 +87,42 @@ func (h *Host) shedLoad(order *protocol.Order, done func()) {
 			done()
 		}
 	}
+	var timerCandidates []shedCandidate
+	candidates = slices.DeleteFunc(candidates, func(candidate shedCandidate) bool {
+		if candidate.room.hasTimers() {
+			timerCandidates = append(timerCandidates, candidate)
+		}
+		return candidate.room.hasTimers()
+	})
+	requests, _ := fillShares(candidates, order.Shares, remaining)
+	// A move ends a room's timers. Beside one busy room that fits no share, that would end those of all others for no gain.
+	if timerRequests, load := fillShares(timerCandidates, order.Shares, remaining); load > 0 && load >= orderedLoad/minTimerShedDivisor {
+		h.logger.Warn("shedding rooms with timers; the next owner constructs their instances again", "room_count", len(timerRequests))
+		requests = append(requests, timerRequests...)
+	}
+	moveCount = len(requests)
+	for _, request := range requests {
+		request.done = finishMove
+		h.mover.requests.AddItem(request)
+	}
+	if len(requests) == 0 {
+		done()
+	}
+}
+
+// fillShares subtracts the load of the rooms that it selects from remaining, and returns its sum.
+func fillShares(candidates []shedCandidate, shares []protocol.ShedShare, remaining []int) (requests []moveRequest, load int) {
 	for _, candidate := range candidates {
-		for index, share := range order.Shares {
+		for index, share := range shares {
 			if remaining[index] >= candidate.load && !candidate.room.wouldLeaveWindow(share.Target) {
 				remaining[index] -= candidate.load
-				moveCount++
-				h.mover.requests.AddItem(moveRequest{room: candidate.room, target: share.Target, done: finishMove})
+				load += candidate.load
+				requests = append(requests, moveRequest{room: candidate.room, target: share.Target})
 				break
 			}
 		}
 	}
-	if moveCount == 0 {
-		done()
-	}
+	return requests, load
 }
 
 // wouldLeaveWindow reports whether a move to target would take the room out of its window of hosts.
