@@ -75,7 +75,7 @@ func loadMarker(object roomd.Object, store *docstore.Store) (m marker, err error
 	})
 	value, err := object.Storage().Get(markerKey)
 	if value == nil {
-		m.loadVisit(object)
+		err = errors.Join(err, m.loadVisit(object))
 		return m, err
 	}
 	reader := lib0.Reader{Data: bytes.TrimPrefix(value, []byte(revocationGuard))}
@@ -113,14 +113,15 @@ func loadMarker(object roomd.Object, store *docstore.Store) (m marker, err error
 }
 
 // loadVisit takes the marker of a root that editors have opened and not changed.
-func (m *marker) loadVisit(object roomd.Object) {
+func (m *marker) loadVisit(object roomd.Object) error {
 	if object.Path() != "" {
-		return
+		return nil
 	}
 	if record, _ := engine.Object(object).FindLifetimeRecord(); record.Visit.Client != 0 {
 		m.Client, m.position, m.isVisit = uint64(record.Visit.Client), record.Visit.Position, true
 		m.clusterTag = getClusterTag(object)
 	}
+	return engine.Object(object).CheckHistory() // That has the visit of a pruned predecessor.
 }
 
 // createClient starts the lifetime of an empty document. A root stores no key for that, so its room can be pruned.

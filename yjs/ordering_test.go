@@ -2,6 +2,7 @@ package yjs_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"testing"
@@ -203,6 +204,18 @@ func TestVisitedDocumentStoresOnlyTheKeysOfAnEmptyRoom(t *testing.T) {
 	require.Equal(t, localCopy.ComputeStateVector(), host.requireCloseCode(0, localCopy).ComputeStateVector(), "the marker has changed")
 	host.sendRequest(http.MethodDelete, nil)
 	host.requireCloseCode(yjs.CloseStale, localCopy, "the copy undid a deletion")
+}
+
+// The target of a move constructs the document before it has the room's header, which holds the visit of a pruned predecessor.
+func TestVisitOfAPrunedRoomOutlastsAMove(t *testing.T) {
+	m, random := newOrderingModel(t, documentType, protocol.LatestFormat), rand.New(rand.NewPCG(0, 0))
+	m.runAction("visit", "", random)
+	m.runAction("prune", "", random)
+	m.runInRoom("", func(host *documentHost) {
+		localCopy := host.requireCloseCode(0, m.copies[0].content)
+		host.MoveRoom()
+		host.requireCloseCode(0, localCopy, "a current copy was refused as stale")
+	})
 }
 
 func TestCopyOfAVisitedDocumentIsStaleAfterADeletion(t *testing.T) {

@@ -21,6 +21,15 @@ func (o Object) DescribeRoom() (id protocol.RoomID, history protocol.RoomHistory
 	return o.state.room.config.ID, history
 }
 
+// CheckHistory fails in a construction on the target of a move that precedes the transfer. That host lacks the room's header,
+// so DescribeRoom and FindLifetimeRecord omit its history. The failure postpones the construction until the host owns the room.
+func (o Object) CheckHistory() error {
+	if o.state.room.turn.isSpeculative {
+		return errNotOwner
+	}
+	return nil
+}
+
 // WriteAsMigration calls write. Full storage accepts its puts like those of Migrate, and they can exceed the room's MaxStorageSize.
 func (o Object) WriteAsMigration(write func() error) error {
 	t := &o.state.room.turn

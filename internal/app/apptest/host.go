@@ -78,6 +78,9 @@ func (h *Host) RunSingleTurn(event app.Event) *app.Effects {
 	h.Needs = nil
 	event.Format = h.Format
 	event.History, event.HadTimers = h.History, h.Timers.IsPending
+	if event.Kind == app.EventConstructSpeculatively && h.History != nil { // The room's header follows the transfer.
+		event.History = &protocol.RoomHistory{Cluster: h.History.Cluster}
+	}
 	event.InterruptedMigrations = h.interruptedMigrations
 	if err := h.Room.RunTurn(&event, &effects); err != nil {
 		panic(err)
