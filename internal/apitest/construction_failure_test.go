@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/roomtest"
 )
@@ -97,4 +98,24 @@ func TestTimeoutOfAHandlerAfterItsConstructorConsumesTheEvent(t *testing.T) {
 	h.runEvent(newCloseEvent(1))
 	h.runTimers(time.Hour)
 	require.Equal(t, 1, h.timeoutCount)
+}
+
+func TestClockThatWasAheadDoesNotProlongAPostponement(t *testing.T) {
+	host, handler := newHost()
+	host.RunTurn(newOpenEvent(7, protocol.Request{}))
+	require.NoError(t, runRequest(host, handler, func(root roomd.Object) error { return getError(root.StartTask("echo", nil)) }))
+	host.CrashRoom()
+	host.ClockOffset = time.Hour
+	handler.onNew = func(roomd.Object) error { return errInjected }
+	host.RunTurn(newCloseEvent(7))
+	for host.AlarmTime <= host.Now.Add(host.ClockOffset).UnixMilli() {
+		host.RunTurn(app.Event{Kind: app.EventAlarm})
+	}
+
+	host.ClockOffset = 0
+	handler.onNew = func(roomd.Object) error { return nil }
+	handler.takeEvents()
+	host.RunTurn(app.Event{Kind: app.EventAlarm}) // The host runs this early, because the alarm's delay has grown.
+	newTimeoutHost(t, host).runTimers(time.Second)
+	require.Len(t, handler.takeEvents(), 2, "the close and the task's result")
 }

@@ -251,7 +251,7 @@ func (r *room) checkTasks() (interruptedID uint64, found bool) {
 	}
 	slices.SortStableFunc(ids, func(a, b uint64) int { return cmp.Compare(retryTimes[a], retryTimes[b]) })
 	for index, id := range ids {
-		if !slices.Contains(r.runningTasks, id) && retryTimes[id] <= r.turn.getUnixMilli() {
+		if !slices.Contains(r.runningTasks, id) && r.turn.isRetryDue(retryTimes[id]) {
 			r.scheduleTaskCheck(0)
 			if index > 0 {
 				r.prioritizeTaskReport(id)

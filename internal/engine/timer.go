@@ -9,6 +9,9 @@ import (
 // unreadableRoomRetryDelay postpones the timers of a room whose stored state this build cannot read.
 const unreadableRoomRetryDelay = time.Minute
 
+// maxRetrySkew is the difference between two hosts' clocks that leaves the time of a retry unchanged.
+const maxRetrySkew = time.Second
+
 // alwaysDue is the time of a timer that no clock can delay.
 const alwaysDue = 1
 
@@ -64,11 +67,24 @@ func (r *room) findEarliestTimer() timer {
 	return timer{}
 }
 
+// getDueTime returns the time of stored, unless a clock that was ahead has postponed it for longer than any retry.
+func (t *turn) getDueTime(stored timer) int64 {
+	if (stored.kind == timerClose || stored.kind == timerTaskCheck) && t.isRetryDue(stored.time) {
+		return min(stored.time, t.getUnixMilli())
+	}
+	return stored.time
+}
+
+// isRetryDue takes a result of getMigrationRetryTime. One beyond the current result is from a clock that was ahead.
+func (t *turn) isRetryDue(retryTime int64) bool {
+	return retryTime <= t.getUnixMilli() || retryTime > t.getMigrationRetryTime()+maxRetrySkew.Milliseconds()
+}
+
 // takeDueTimer expires sessions, and then deletes and returns the earliest timer if it is due, with its value.
 func (r *room) takeDueTimer() (due timer, value string) {
 	r.expireDueSessions()
 	due = r.findEarliestTimer()
-	if due.kind == timerNone || due.kind == timerSessionExpiry || due.time > r.turn.getUnixMilli() {
+	if due.kind == timerNone || due.kind == timerSessionExpiry || r.turn.getDueTime(due) > r.turn.getUnixMilli() {
 		return timer{}, ""
 	}
 	value, _ = r.cache.Get(due.toKey())
@@ -77,7 +93,7 @@ func (r *room) takeDueTimer() (due timer, value string) {
 }
 
 func (r *room) runDueTimer() error {
-	if r.findEarliestTimer().time > r.turn.getUnixMilli() {
+	if r.turn.getDueTime(r.findEarliestTimer()) > r.turn.getUnixMilli() {
 		r.limitSuspensions("")
 		return nil
 	}

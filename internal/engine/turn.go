@@ -201,7 +201,7 @@ func (r *room) runProtected(body func() error) (err error) {
 		r.writeRecord(roomKey, &r.record)
 	}
 	if r.turn.timersChanged {
-		r.turn.nextTimerTime = r.findEarliestTimer().time
+		r.turn.nextTimerTime = r.turn.getDueTime(r.findEarliestTimer())
 	}
 	r.turn.inlineSharedFrames()
 	return nil

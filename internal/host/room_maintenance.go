@@ -102,10 +102,34 @@ func (r *room) getAlarmDelay() (time.Duration, bool) {
 		return 0, false
 	}
 	delay := max(0, time.UnixMilli(alarmTime).Sub(r.host.loop.WallTime()))
-	if r.hasProlongedSuspension(delay) {
+	if r.hasProlongedSuspension(delay) || r.hasProlongedAlarm(delay) {
 		return 0, true
 	}
 	return delay, true
+}
+
+// maxCheckedAlarmDelay covers the timers with which a room checks its tasks and retries its postponed events.
+const maxCheckedAlarmDelay = 2 * time.Minute
+
+// setAlarmTime also stores the alarm's delay, for hasProlongedAlarm.
+func (r *room) setAlarmTime(alarmTime int64) {
+	r.activity.pipeline.EditMetadata(&r.header).AlarmTime = alarmTime
+	var maxDelaySeconds uint8
+	delay := time.UnixMilli(alarmTime).Sub(r.host.loop.WallTime())
+	if alarmTime != 0 && delay <= maxCheckedAlarmDelay && r.host.storedFormat >= protocol.Format7 {
+		maxDelaySeconds = uint8(max(delay, 0)/time.Second) + 1
+	}
+	if maxDelaySeconds != r.getHostState().MaxAlarmDelaySeconds {
+		r.editHostState(func(state *protocol.HostState) { state.MaxAlarmDelaySeconds = maxDelaySeconds })
+	}
+	r.scheduleAlarm()
+}
+
+// hasProlongedAlarm reports whether the alarm was set by a clock that was ahead of this host's. The turn of an
+// early alarm corrects the runtime's timers, and calls setAlarmTime, so an application's alarm causes only one such turn.
+func (r *room) hasProlongedAlarm(alarmDelay time.Duration) bool {
+	maxDelay := time.Duration(r.getHostState().MaxAlarmDelaySeconds) * time.Second
+	return maxDelay > 0 && alarmDelay > maxDelay
 }
 
 // hasProlongedSuspension reports whether a suspended socket's timer was set by a clock that was ahead of this host's.

@@ -198,8 +198,7 @@ func (r *room) addToCommit(effects *app.Effects, events []*queuedEvent) {
 		a.pipeline.AddCallback(func() { r.startTask(task) })
 	}
 	if effects.AlarmChanged {
-		a.pipeline.EditMetadata(&r.header).AlarmTime = effects.AlarmTime
-		r.scheduleAlarm()
+		r.setAlarmTime(effects.AlarmTime)
 	}
 	if effects.HasConversionStep {
 		r.reportConversionStep()

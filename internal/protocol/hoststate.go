@@ -23,7 +23,10 @@ type HostState struct {
 	// HasTimers says that the room's instances have had timers since it woke, so its next owner must construct the root.
 	// It needs [Format6]. Release 0.6.0 ignores it.
 	HasTimers bool
-	Replay    ReplayState
+	// MaxAlarmDelaySeconds, unless zero, exceeds the time that remained until [RoomMetadata.AlarmTime] when that was set.
+	// More can remain only on a clock that is behind the one that set it. It needs [Format7].
+	MaxAlarmDelaySeconds uint8
+	Replay               ReplayState
 	// Spill is nil unless the outbox exceeds its owner's memory.
 	Spill *Spill
 	// Provenance has optional fields of its own, so it must be encoded last.
@@ -61,7 +64,8 @@ func (s *HostState) VisitFields(c *wire.Codec) {
 	wire.Uint(c, &markerCount)
 	hasProvenance := s.Provenance != Provenance{}
 	hasBeginView := s.LastRestore.BeginView != 0
-	needsFormat6 := hasProvenance || hasBeginView || s.HasPendingMessages || s.HasTimers || s.Replay.IsEnabled || s.Spill != nil
+	hasAlarmDelay := s.MaxAlarmDelaySeconds != 0
+	needsFormat6 := hasProvenance || hasBeginView || hasAlarmDelay || s.HasPendingMessages || s.HasTimers || s.Replay.IsEnabled || s.Spill != nil
 	if markerCount != 0 || !c.HasMoreIf(s.LastRestore != RestoreRecord{} || s.AbortEpoch != 0 || needsFormat6) {
 		return
 	}
@@ -74,7 +78,10 @@ func (s *HostState) VisitFields(c *wire.Codec) {
 	}
 	hasSpill := s.Spill != nil
 	if c.HasMoreIf(needsFormat6) {
-		wire.Flags(c, &s.HasPendingMessages, &s.Replay.IsEnabled, &hasSpill, &s.HasTimers, &hasBeginView)
+		wire.Flags(c, &s.HasPendingMessages, &s.Replay.IsEnabled, &hasSpill, &s.HasTimers, &hasBeginView, &hasAlarmDelay)
+	}
+	if hasAlarmDelay {
+		wire.Uint(c, &s.MaxAlarmDelaySeconds)
 	}
 	if hasBeginView {
 		wire.Uint(c, &s.LastRestore.BeginView)

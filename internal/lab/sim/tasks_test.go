@@ -117,3 +117,12 @@ func TestStreamingTasksAreFencedAndRetriedAfterAFault(t *testing.T) {
 		})
 	}
 }
+
+func TestInterruptionIsReportedPromptlyIfTheCrashedHostsClockWasAhead(t *testing.T) {
+	t.Parallel()
+	c := startAgentCluster(t, 3)
+	c.hosts[0].process.ClockOffset = 10 * time.Minute
+	c.world.RunFor(3 * time.Second)
+	c.hosts[0].process.Kill()
+	require.Positive(t, c.checkClients(3))
+}
