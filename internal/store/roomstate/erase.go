@@ -109,23 +109,20 @@ func (m *Machine) eraseSpans(spans []span, done func(error)) {
 // Only a rewrite within that level drops those, so the spans are compacted twice. The second compaction omits the
 // checkpoints that were written during the first: they have nothing to erase, and their bounds span all rooms.
 func (d *database) rewriteTables(spans []span) error {
-	levels, err := d.pebble.SSTables()
+	lastSequenceNumber, err := d.findLastSequenceNumber()
 	if err != nil {
 		return err
-	}
-	var lastSequenceNumber pebble.SeqNum
-	for _, table := range slices.Concat(levels...) {
-		lastSequenceNumber = max(lastSequenceNumber, table.LargestSeqNum)
 	}
 	if err := d.compactSpans(spans); err != nil {
 		return err
 	}
-	if levels, err = d.pebble.SSTables(); err != nil {
+	levels, err := d.pebble.SSTables()
+	if err != nil {
 		return err
 	}
 	var tableSpans []span
 	for _, table := range slices.Concat(levels...) {
-		bounds := span{table.Smallest.UserKey, slices.Concat(table.Largest.UserKey, []byte{0})}
+		bounds := getTableBounds(table)
 		mayHaveErasedKeys := table.SmallestSeqNum <= lastSequenceNumber && slices.ContainsFunc(spans, bounds.overlapsSpan)
 		if !table.Virtual && !mayHaveErasedKeys {
 			continue
@@ -156,8 +153,36 @@ func (s span) overlapsSpan(other span) bool {
 	return bytes.Compare(s.start, other.end) < 0 && bytes.Compare(other.start, s.end) < 0
 }
 
+func getTableBounds(table pebble.SSTableInfo) span {
+	return span{table.Smallest.UserKey, slices.Concat(table.Largest.UserKey, []byte{0})}
+}
+
+// findLastSequenceNumber returns a number that only the keys of later ingestions exceed.
+func (d *database) findLastSequenceNumber() (last pebble.SeqNum, _ error) {
+	levels, err := d.pebble.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		last = max(last, table.LargestSeqNum)
+	}
+	return last, err
+}
+
+// compactSpans compacts the present keys of spans. It skips a span if an earlier one has brought those to the last level,
+// because compacting it would only rewrite the base level again, for a checkpoint that has arrived since.
 func (d *database) compactSpans(spans []span) error {
+	lastSequenceNumber, err := d.findLastSequenceNumber()
+	if err != nil {
+		return err
+	}
 	for _, keys := range spans {
+		levels, err := d.pebble.SSTables()
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(slices.Concat(levels[:len(levels)-1]...), func(table pebble.SSTableInfo) bool {
+			return table.SmallestSeqNum <= lastSequenceNumber && keys.overlapsSpan(getTableBounds(table))
+		}) {
+			continue
+		}
 		if err := d.pebble.Compact(d.jobContext, keys.start, keys.end, false); err != nil {
 			return err
 		}

@@ -50,6 +50,10 @@ func TestErasureCompactsNoCheckpointThatFollowsItsStart(t *testing.T) {
 			writeCheckpoint(0, shardCount)
 		}
 	}
-	require.NoError(t, d.rewriteTables([]span{newValueSpace(erasedShard, "t/a").encodeSpan(nil, nil)}))
+	spans := []span{
+		newValueSpace(erasedShard, "t/a").encodeSpan(nil, nil),
+		newIndexSpace(erasedShard).encodeSpan(nil, nil), newChangeSpace(erasedShard).encodeSpan(nil, nil),
+	}
+	require.NoError(t, d.rewriteTables(spans))
 	require.EqualValues(t, 2, compactionCount.Load())
 }
