@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/yjs"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
@@ -300,4 +301,23 @@ func TestOnlyOneOfTwoLostLifetimesIsAccepted(t *testing.T) {
 		host.requireCloseCode(0, copies[firstIndex])
 		require.Zero(t, host.fetchCopy().ComputeStateVector()[uint64(2-firstIndex)])
 	}
+}
+
+// journal/bugs/yjs-lost-deletion-merges-two-lifetimes.md
+func TestSecondLostLifetimeIsRefusedAfterItsHandshake(t *testing.T) {
+	const failure = "the document has merged both lifetimes"
+	if knownissue.ExpectFailure(t, failure) {
+		return
+	}
+	host := newDocumentHost(t, documentType, "")
+	var first, second update.Update
+	host.loseWrites(func() {
+		first = host.createCopy(1)
+		host.sendRequest(http.MethodDelete, nil)
+		second = host.createCopy(2)
+	})
+	host.requireCloseCode(0, first)
+	host.requireCloseCode(0, update.Update{})
+	host.runEvent(protocol.Event{Binary: true, Payload: yWebsocket.Encode(message.Update, second.Encode())})
+	require.Zero(t, host.fetchCopy().ComputeStateVector()[2], failure)
 }

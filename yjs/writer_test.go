@@ -10,6 +10,7 @@ import (
 
 	"github.com/mabrook-studio/roomd"
 	"github.com/mabrook-studio/roomd/internal/app"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
 )
@@ -66,4 +67,13 @@ func TestStaleEditOfAPageDoesNotReachAPrunedDocument(t *testing.T) {
 // A stale provider whose connection ends before its state vector sends the same bytes as this job.
 func TestJobWritesToAPrunedDocumentWithoutAStateVector(t *testing.T) {
 	assert.True(t, newPrunedHost(t).writeWithoutStateVector(nil))
+}
+
+// No room can pass both this test and the previous one: see journal/bugs/stale-yjs-copy-changes-restored-document.md.
+func TestStaleEditOfAScriptDoesNotReachAPrunedDocument(t *testing.T) {
+	const failure = "the stale edit was stored"
+	if knownissue.ExpectFailure(t, failure) {
+		return
+	}
+	assert.False(t, newPrunedHost(t).writeWithoutStateVector(nil), failure)
 }
