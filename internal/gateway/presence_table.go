@@ -130,12 +130,12 @@ func (t *presenceTable) scanBackward() iter.Seq[*presenceEntry] {
 }
 
 // rewindSerial returns the serial from which a socket at serial continues when its tags change.
-// That precedes the first value that only the new tags let it see.
+// That precedes the first value that only the new tags let it see. It accepts a nil table.
 func (t *presenceTable) rewindSerial(serial uint64, oldTags, newTags []string) uint64 {
 	if serial == awaitingTags || serial == 0 {
 		return 0
 	}
-	if t.digests.hasNewScope(oldTags, newTags) {
+	if t != nil && t.digests.hasNewScope(oldTags, newTags) {
 		for entry := range t.scanAfter(0) {
 			if entry.IsVisibleTo(newTags) && !entry.IsVisibleTo(oldTags) {
 				return min(serial, entry.serial-1)
