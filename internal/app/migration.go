@@ -81,6 +81,8 @@ const (
 	NeedHandler
 	// NeedCloseHandlers calls OnClose for the sockets that the event's handler has closed, after that has succeeded.
 	NeedCloseHandlers
+	// NeedTimer runs the stored timer whose key is the Object.
+	NeedTimer
 )
 
 // IsForMigration reports whether k concerns an object's schema or type. The other kinds only say which function is running.

@@ -176,6 +176,9 @@ func (r *room) findCopyTarget(message *protocol.RoomMessage) (target copyTarget,
 func (r *room) isRootInUse() bool {
 	var root objectRecord
 	hasRoot := r.readRecord(rootPrefix+objectRecordInfix, &root) // Without one, its keys are a staged copy.
+	for range r.scanStoredCloses(rootPrefix) {
+		return true
+	}
 	return root.alarmTime != 0 || r.readMessageState().pendingCount > 0 ||
 		hasRoot && r.hasKeyInRange(rootPrefix+childNameInfix, getPrefixEnd(rootPrefix)) ||
 		r.hasKeyInRange(socketPrefix, getPrefixEnd(socketPrefix)) || r.hasKeyInRange(taskPrefix, getPrefixEnd(taskPrefix))
@@ -243,6 +246,9 @@ func (r *room) stageEntries(state *copyState, target *copyTarget, entries []prot
 		}
 		if string(entry.Key[key.PrefixSize:]) == objectRecordInfix {
 			value = r.convertObjectRecord(state, target, entry, key)
+			if target.parent == nil { // A room that is at its limit must fit in a copy, whose IDs and epochs can be longer.
+				state.size -= int64(max(len(value)-len(entry.Value), 0))
+			}
 		} else {
 			state.hasContent = true
 		}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -47,6 +48,7 @@ const (
 	receiptFailing // its handler has failed, and has retries left
 	receiptCopying // it is a copy that has not finished
 	receiptCopied
+	receiptWaiting // its receiver has no OnMessage; it needs stored format 7
 )
 
 type receipt struct {
@@ -59,6 +61,8 @@ type receipt struct {
 	failureCount  int
 	reason        string
 	copyRejection protocol.CopyRejection
+	// waitStartTime is zero, or the Unix milliseconds since which each message has found no OnMessage. It needs stored format 7.
+	waitStartTime int64
 }
 
 func (r *receipt) VisitFields(c *wire.Codec) {
@@ -69,6 +73,9 @@ func (r *receipt) VisitFields(c *wire.Codec) {
 	wire.Int(c, &r.failureCount)
 	wire.String(c, &r.reason)
 	wire.Uint(c, &r.copyRejection)
+	if c.HasMoreIf(r.waitStartTime != 0) {
+		wire.Int(c, &r.waitStartTime)
+	}
 }
 
 func getReceiptKey(sender protocol.RoomID) string { return app.ReceiptKeyPrefix + string(sender) }
@@ -115,7 +122,7 @@ func (r *room) admitMessage(input *app.MessageEvent) (failureCount int, outcome 
 		return 0, &protocol.MessageOutcome{Status: protocol.MessageHandled}
 	case last.state == receiptRejected:
 		return 0, &protocol.MessageOutcome{Status: protocol.MessageRejected, Reason: last.reason, CopyRejection: last.copyRejection}
-	case last.state == receiptCopying:
+	case last.state == receiptCopying, last.state == receiptWaiting:
 		return last.failureCount, nil
 	}
 	// A writeTime in the future is from a clock that was ahead.
@@ -153,12 +160,31 @@ func (r *room) receiveMessage(input *app.MessageEvent) error {
 	case isHandled:
 		r.writeReceipt(message, receipt{state: receiptHandled})
 		r.setMessageOutcome(protocol.MessageOutcome{Status: protocol.MessageHandled})
-	case r.turn.getUnixMilli()-message.SendTime >= MessageHandlerTimeout.Milliseconds():
-		r.rejectMessage(message, fmt.Sprintf("type %q has had no OnMessage method for %v", object.definition.Name, MessageHandlerTimeout))
-	default: // The next build may have the method.
-		r.setMessageOutcome(protocol.MessageOutcome{Status: protocol.MessageRetry, Delay: missingHandlerRetryDelay})
+	default:
+		r.awaitMessageHandler(message, object.definition.Name, failureCount)
 	}
 	return err
+}
+
+// awaitMessageHandler lets a message wait for a build in which its receiver has OnMessage. It is rejected once the message is
+// MessageHandlerTimeout old, and its sender's messages have lacked the method for that long. Its age alone could be due to an outage or to clock skew.
+func (r *room) awaitMessageHandler(message *protocol.RoomMessage, typeName string, failureCount int) {
+	var last receipt
+	r.readRecord(getReceiptKey(message.Sender), &last)
+	now, record := r.turn.getUnixMilli(), receipt{state: receiptWaiting, failureCount: failureCount}
+	if r.turn.format >= protocol.Format7 {
+		record.waitStartTime = min(cmp.Or(last.waitStartTime, now), now)
+	}
+	if now-max(message.SendTime, record.waitStartTime) >= MessageHandlerTimeout.Milliseconds() {
+		record.state, record.reason = receiptRejected, fmt.Sprintf("type %q has had no OnMessage method for %v", typeName, MessageHandlerTimeout)
+		r.writeReceipt(message, record)
+		r.setMessageOutcome(protocol.MessageOutcome{Status: protocol.MessageRejected, Reason: record.reason})
+		return
+	}
+	if record.waitStartTime != last.waitStartTime {
+		r.writeReceipt(message, record)
+	}
+	r.setMessageOutcome(protocol.MessageOutcome{Status: protocol.MessageRetry, Delay: missingHandlerRetryDelay})
 }
 
 // activateReceiver creates the root if the room has none. It returns nil if there is no object at path.

@@ -40,6 +40,8 @@ type room struct {
 	activeTurn atomic.Uint64
 	// runningTasks holds the IDs of the tasks that this value started and that have no result yet.
 	runningTasks []uint64
+	// postponedResults has the results that await a check of the tasks, by ID: see task_postponement.go.
+	postponedResults map[uint64]TaskResult
 	// migrationFailures has the latest failure of each object's migration, by prefix. It belongs to one build, so it is not stored.
 	migrationFailures map[string]app.MigrationFailure
 	// restartCost is the time that events have spent in running again after migrations: see migration_need.go.

@@ -54,9 +54,11 @@ func (r *room) refuseOrPostponeEvent(event *app.Event, effects *app.Effects, ref
 		postponeTimers(event, effects, delay)
 		return nil
 	case app.EventTaskResult:
-		return nil // timerTaskCheck reports the task as interrupted
+		r.postponeTaskResult(event)
+		return nil
 	case app.EventTaskOutput:
-		return nil // Task.Emit returns an error
+		event.TaskResult.(*emittedOutput).recordOutcome(refusal)
+		return nil
 	case app.EventMessage:
 		return nil // Without a result, the host repeats it.
 	default:

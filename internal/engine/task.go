@@ -185,7 +185,7 @@ func (r *room) deliverTaskResult(result TaskResult) error {
 	if !r.readRecord(getTaskKey(result.ID), &task) {
 		return nil
 	}
-	r.deleteKey(getTaskKey(result.ID))
+	r.deleteTask(result.ID)
 	result.Name, result.Input = task.name, []byte(task.input)
 	result.Output = bytes.Clone(result.Output) // The handler may modify it, and the event may run again.
 	return r.callObject(task.objectPrefix, func(handler Handler, object Object) error {
@@ -211,7 +211,7 @@ func (r *room) consumeTaskResult(event *app.Event, cause error, id uint64) {
 	case isStored && task.deferralEpoch != 0: // Its start has failed, so it is still owed a result.
 		task.deferralEpoch = 0
 	default:
-		r.deleteKey(getTaskKey(id))
+		r.deleteTask(id)
 		return
 	}
 	r.writeRecord(getTaskKey(id), &task)

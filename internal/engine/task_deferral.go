@@ -35,7 +35,7 @@ func (r *room) rescheduleTaskCheck(delay time.Duration) {
 }
 
 // startOrReportTask handles a stored task that is not running. It starts one that was deferred,
-// if its object and function still exist and no lost history can have run it, and reports any other as interrupted.
+// if its object and function still exist and no lost history can have run it, and reports the outcome of any other.
 func (r *room) startOrReportTask(id uint64) error {
 	var task taskRecord
 	r.readRecord(getTaskKey(id), &task)
@@ -54,5 +54,5 @@ func (r *room) startOrReportTask(id uint64) error {
 			return err
 		}
 	}
-	return r.deliverTaskResult(TaskResult{ID: id, Err: ErrTaskInterrupted})
+	return r.deliverTaskResult(r.getUndeliveredResult(id))
 }

@@ -79,7 +79,7 @@ func (r *room) deliverTaskOutput(output *emittedOutput) error {
 // recordOutcome takes the error of the transaction that ran deliverTaskOutput.
 func (o *emittedOutput) recordOutcome(err error) {
 	switch {
-	case findBlockedError(err) != nil || errors.Is(err, errStorageFull):
+	case findBlockedError(err) != nil || errors.Is(err, errStorageFull) || errors.Is(err, errEventOverdue):
 		// If OnTaskResult returned these errors, they would count as conditions of its own turn.
 		err = errors.New("roomd: the turn of OnTaskOutput could not run: " + err.Error())
 	case err != nil:

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/app"
@@ -97,7 +98,9 @@ func (r *room) runDueTimer() error {
 		r.limitSuspensions("")
 		return nil
 	}
-	switch due, value := r.takeDueTimer(); due.kind {
+	due, value := r.takeDueTimer()
+	r.reportNeed(app.MigrationNeed{Kind: app.NeedTimer, Object: due.toKey()})
+	switch due.kind {
 	case timerSuspensionSweep:
 		r.limitSuspensions(due.subject)
 	case timerAlarm:
@@ -124,9 +127,25 @@ func (r *room) runDueTimer() error {
 	return nil
 }
 
+// takeFailedTimer is takeDueTimer for the timer whose turn has failed. Other events can run between an
+// interruption and the turn that consumes it, so that timer may be gone, or no longer the earliest.
+func (r *room) takeFailedTimer(event *app.Event) (due timer, value string) {
+	needs := app.ListMigrationNeeds(event.Failure)
+	index := slices.IndexFunc(needs, func(need app.MigrationNeed) bool { return need.Kind == app.NeedTimer })
+	if index < 0 {
+		return r.takeDueTimer()
+	}
+	value, isStored := r.cache.Get(needs[index].Object)
+	if isStored {
+		due = parseTimerKey(needs[index].Object)
+		r.deleteTimer(due)
+	}
+	return due, value
+}
+
 // consumeDueTimer handles the timer for which runDueTimer failed with cause.
 func (r *room) consumeDueTimer(event *app.Event, cause error) {
-	switch due, value := r.takeDueTimer(); due.kind {
+	switch due, value := r.takeFailedTimer(event); due.kind {
 	case timerAlarm:
 		r.retryAlarm(due, event, cause)
 	case timerTaskCheck:

@@ -74,6 +74,8 @@ type turn struct {
 	revert             revertScope
 	// constructionDepth counts the running calls of New.
 	constructionDepth int
+	// deletedTaskID is that of the task whose result the turn has consumed, or zero.
+	deletedTaskID uint64
 	// requiredSchema is the schema of the objects that the turn created or migrated, or zero.
 	requiredSchema uint32
 
@@ -292,6 +294,7 @@ func (r *room) commitTurn(event *app.Event, effects *app.Effects) {
 	if r.turn.presence.Source.ID != 0 && !r.turn.sender.isClosed {
 		effects.Presence = append(effects.Presence, r.turn.presence)
 	}
+	delete(r.postponedResults, r.turn.deletedTaskID)
 	for _, task := range r.turn.tasks {
 		r.runningTasks = append(r.runningTasks, task.id)
 		effects.Tasks = append(effects.Tasks, task.run)
