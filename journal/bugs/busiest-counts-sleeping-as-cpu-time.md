@@ -37,6 +37,10 @@ A room's samples now expire after 1 s of its turns without a new one. A room wit
 Go's counts of running goroutines are cheap, but they name no room, and omit C code.
 A goroutine profile during the command would see only the rooms that are in a turn at that instant. A CPU profile would miss every host that runs a continuous profiler, since a process has only one.
 
-**Limit.** A blocking system call or C function counts as computing, because its stack looks the same.
+**The fourth fix covers system calls and C functions,** whose stacks look the same whether they block or compute. A turn records its thread, which a goroutine keeps during such a call,
+and the sampler asks Linux whether that thread sleeps outside Go's scheduler. The mean share of waiting over 100 turns of 40 ms rose from 0 to 0.98 for `nanosleep`, and stayed 0 for `getrandom`
+(`TestWaitShareDistinguishesBlockingFromComputingSystemCalls`; C code was not tested). It costs a measured turn one `gettid`.
+
+**Limit.** Such a call still counts as computing on macOS, and if the turn has changed threads since it began or loaded a page.
 
 **Tests.** `TestBusiestDoesNotCountSleepingAsCPUTime`: before the fix, rooms that slept for 40 ms per frame had 16-17%, and those that computed for 10 ms had 4-5%. `TestBriefTurnsAreMeasuredOnlyAfterASlowOne`, `TestMeasuredTurnsCanUsePullIterators`, `TestProfilesStayWithinTheirBudget`, `TestFirstSampleIsNotDelayedByManyGoroutines` and `TestWaitShareDistinguishesSleepingFromComputing`.

@@ -44,6 +44,8 @@ type waitEstimate struct {
 	room        protocol.RoomID
 	share       float64
 	sampleCount int
+	// threadID is that of the thread on which the latest turn began or resumed. A goroutine keeps its thread during a system call.
+	threadID int
 	// unsampledTurnTime is the duration of the measured turns that have ended since the last sample.
 	unsampledTurnTime time.Duration
 	lastSampleTime    time.Time
@@ -71,7 +73,7 @@ func (e *waitEstimate) addSample(isBlocked bool) {
 func (s *waitSampler) enterTurn(estimate *waitEstimate) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.turns[estimate] = time.Now()
+	s.turns[estimate], estimate.threadID = time.Now(), getThreadID()
 	if !s.isSampling {
 		s.isSampling = true
 		go s.sampleUntilIdle()
@@ -126,10 +128,21 @@ func (s *waitSampler) sampleBriefTurns() (estimates []*waitEstimate, isIdle bool
 }
 
 func (s *waitSampler) sampleProfile(estimates []*waitEstimate) {
+	threadIDs := map[protocol.RoomID]int{}
+	s.mutex.Lock()
+	for _, estimate := range estimates {
+		threadIDs[estimate.room] = estimate.threadID
+	}
+	s.mutex.Unlock()
+	isInBlockingCall := map[protocol.RoomID]bool{}
+	for room, threadID := range threadIDs {
+		isInBlockingCall[room] = isThreadBlockedInCall(threadID)
+	}
 	isComputing := map[protocol.RoomID]bool{}
 	for _, group := range listGoroutines() {
 		if group.task == "" {
-			isComputing[group.room] = isComputing[group.room] || group.state != stateParked
+			isBlocked := group.state == stateParked || group.state == stateExternal && isInBlockingCall[group.room]
+			isComputing[group.room] = isComputing[group.room] || !isBlocked
 		}
 	}
 	s.mutex.Lock()
