@@ -71,7 +71,6 @@ and the check before a receipt is deleted. The tests missed the third at first, 
 
 ## Not done
 
-- A host keeps all pending messages of its rooms in memory, up to 8 MiB each, outside its cache limit. Loading them by window would bound that per host.
 - A room with a message that cannot be delivered commits every 5 s for its timer.
 
 ## A receipt from a later history

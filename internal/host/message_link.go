@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
+	"github.com/mabrook-studio/roomd/internal/host/messagechannel"
 	"github.com/mabrook-studio/roomd/internal/link"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/slicesx"
@@ -17,6 +18,7 @@ type messageRouter struct {
 	owners ownerHints
 	// inboxBytes is the size of all deliveries that wait for a turn, and activationCount counts the rooms that they are acquiring.
 	inboxBytes, activationCount int
+	channelBudget               messagechannel.Budget
 	// copyCount counts the rooms with an incomingCopy.
 	copyCount int
 	// withholdingRooms has the rooms with withheld messages.

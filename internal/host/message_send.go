@@ -37,6 +37,7 @@ func (r *room) sendMessages(messages []protocol.RoomMessage) {
 
 func (r *room) addToChannels(messages []protocol.RoomMessage) {
 	m := r.ensureMessages()
+	r.host.messages.channelBudget.MaxBytes = r.host.config.MaxCacheBytes / pendingMessageDivisor
 	if m.channels == nil {
 		m.channels = map[protocol.RoomID]*channel{}
 	}
@@ -44,6 +45,7 @@ func (r *room) addToChannels(messages []protocol.RoomMessage) {
 		c := m.channels[message.Receiver]
 		if c == nil {
 			c = &channel{room: r, messageRoute: messageRoute{receiver: message.Receiver}}
+			c.Budget = &r.host.messages.channelBudget
 			m.channels[message.Receiver] = c
 		}
 		c.AddMessage(&message)
@@ -59,6 +61,9 @@ func (c *channel) offerMessages() {
 		return
 	case c.IsEmpty():
 		delete(r.messages.channels, c.receiver)
+		return
+	case c.NeedsLoad():
+		c.loadMessages()
 		return
 	case c.peer == nil || c.peer.isClosed:
 		if c.peer = h.routeMessages(&c.messageRoute); c.peer == nil {
@@ -113,7 +118,7 @@ func (c *channel) advanceState() {
 	switch outcome, failureCount := c.GetFailure(); c.GetState() {
 	case messagechannel.Open:
 		c.offerMessages()
-	case messagechannel.Draining:
+	case messagechannel.Draining, messagechannel.Loading:
 	case messagechannel.Delayed:
 		h.loop.AfterFunc(max(outcome.Delay, deliveryBackoff.DrawDelay(failureCount-1, h.loop.Rand())), func() {
 			c.Reopen()

@@ -153,6 +153,9 @@ func (r *room) dropMessages(detach protocol.Detach) {
 		r.refuseDeliveries(detach)
 		r.host.messages.withholdingRooms.Remove(r)
 		r.host.metrics.pendingMessages.Sub(float64(m.countUnansweredMessages()))
+		for _, c := range m.channels {
+			c.ReleaseBudget()
+		}
 		m.channels, m.withheld = nil, nil
 	}
 }

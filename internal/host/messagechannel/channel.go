@@ -35,10 +35,16 @@ const (
 	Delayed
 	// Reporting waits until the sender has committed the failure of the first message, and then for [Channel.FinishReport].
 	Reporting
+	// Loading waits for [Channel.FinishLoad].
+	Loading
 )
 
 // Channel has the committed messages from one room to another that have no outcome yet. The zero value is empty and open.
 type Channel struct {
+	// Budget is nil for a channel that holds all of its messages.
+	Budget *Budget
+	residency
+
 	messages deque.Deque[*protocol.RoomMessage]
 	state    State
 	// offeredCount messages at the front have been offered since the channel last opened.
@@ -51,14 +57,11 @@ type Channel struct {
 	failure      protocol.MessageOutcome
 }
 
-// AddMessage appends message, which has a higher ID than all others.
-func (c *Channel) AddMessage(message *protocol.RoomMessage) { c.messages.PushBack(message) }
-
 // IsEmpty reports whether the channel has neither a message nor a delivery in flight.
-func (c *Channel) IsEmpty() bool { return c.messages.Len() == 0 && c.inFlightCount == 0 }
+func (c *Channel) IsEmpty() bool { return c.CountMessages() == 0 && c.inFlightCount == 0 }
 
 // CountMessages returns the number of messages without an outcome.
-func (c *Channel) CountMessages() int { return c.messages.Len() }
+func (c *Channel) CountMessages() int { return c.messages.Len() + c.unloadedCount }
 
 // GetState returns the channel's state.
 func (c *Channel) GetState() State { return c.state }
@@ -147,6 +150,6 @@ func (c *Channel) FinishReport() {
 }
 
 func (c *Channel) removeFirst() {
-	c.messages.PopFront()
+	c.addResidentBytes(-c.messages.PopFront().MeasureSize() - messageOverhead)
 	c.failureCount, c.failure = 0, protocol.MessageOutcome{}
 }
