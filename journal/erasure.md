@@ -52,7 +52,7 @@ Backups already renew leases with every store, so the renewal states the last er
 The stores first kept those renewals only in memory, by the directory's reader ID. An independent tester (a model) showed two ways in which `erase` then succeeded without reporting a paused backup:
 all stores had restarted, or a second backup ran on a copy of the directory and answered for both. Waiting 10 s after a store's start would find running backups, but not stopped ones.
 Each store now keeps the list in a file, with one entry per process. A new process hides the others of its reader until they renew, so a restart replaces its predecessor, and two running copies are both listed.
-A directory that was already stopped when its copy started looks exactly like that predecessor, so it counts among the copies that `erase` does not reach.
+A directory that was already stopped when its copy started looked like that predecessor, until each process [named its directory](bugs/stopped-backup-is-hidden-by-its-copy.md).
 
 ## Cost
 

@@ -65,6 +65,8 @@ type ExportRequest struct {
 	MinKey []byte
 	// IsSuperseded, in a renewal, says that Process ends because another one has taken over its location.
 	IsSuperseded bool
+	// Location, in a renewal, distinguishes the copies of a directory. It is zero if unknown.
+	Location uint64
 }
 
 // ContainsRoom reports whether room is in [Start, End).
@@ -126,15 +128,19 @@ func (m *ExportRequest) VisitFields(c *wire.Codec) {
 		wire.Uint(c, &m.Reader)
 		wire.List(c, &m.RenewedLeases)
 	}
-	if c.HasMoreIf(m.NextErasure != 0 || len(m.MinKey) > 0 || m.IsSuperseded) {
+	hasLastFields := m.IsSuperseded || m.Location != 0
+	if c.HasMoreIf(m.NextErasure != 0 || len(m.MinKey) > 0 || hasLastFields) {
 		wire.Uint(c, &m.NextErasure)
 		wire.Fixed64(c, &m.Process)
 	}
-	if c.HasMoreIf(len(m.MinKey) > 0 || m.IsSuperseded) {
+	if c.HasMoreIf(len(m.MinKey) > 0 || hasLastFields) {
 		wire.Bytes(c, &m.MinKey)
 	}
-	if c.HasMoreIf(m.IsSuperseded) {
+	if c.HasMoreIf(hasLastFields) {
 		wire.Bool(c, &m.IsSuperseded)
+	}
+	if c.HasMoreIf(m.Location != 0) {
+		wire.Fixed64(c, &m.Location)
 	}
 }
 

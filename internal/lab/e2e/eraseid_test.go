@@ -159,3 +159,21 @@ func TestDecommissionedStoreHasDeletedItsData(t *testing.T) {
 		require.NotEmpty(t, findDataFilesWith(t, filepath.Join(cluster.dataDirectory, "store-3"), text))
 	}
 }
+
+func TestEraseReportsAStoppedBackupWhoseCopyRuns(t *testing.T) {
+	t.Parallel()
+	cluster := startTreeCluster(t)
+	cluster.putSecret("room", "key")
+	startBackup := func(directory string) *backgroundProcess {
+		process := startProcess(t, filepath.Join(t.TempDir(), "backup.log"), binaryPath, "backup", "--continuous", directory, "--data-dir", cluster.dataDirectory)
+		process.waitForOutput("The backup is complete up to")
+		return process
+	}
+	original, copied := t.TempDir(), t.TempDir()
+	require.Zero(t, startBackup(original).endWithSignal(syscall.SIGINT))
+	require.NoError(t, os.CopyFS(copied, os.DirFS(original)))
+	startBackup(copied)
+	result := cluster.runAdmin("erase", "tree/room")
+	result.requireSuccess()
+	require.Contains(t, result.stderr, "Stopped continuous backups: 1.")
+}

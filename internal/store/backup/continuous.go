@@ -47,8 +47,8 @@ type recorder struct {
 	*Client
 	options   ContinuousOptions
 	directory *backupDirectory
-	// process is the [protocol.ExportRequest.Process] of this run.
-	process uint64
+	// process and locationID are the Process and the Location of this run's [protocol.ExportRequest].
+	process, locationID uint64
 	// storeSlots has a *storeSlots for each store's ID.
 	storeSlots sync.Map
 	// expiredShards has the IDs of the shards whose position in the manifest is being replaced by a base.
@@ -100,7 +100,7 @@ func (c *Client) WriteContinuously(ctx context.Context, files location.Directory
 }
 
 func (c *Client) newRecorder(directory *backupDirectory, options ContinuousOptions) *recorder {
-	r := &recorder{Client: c, options: options, directory: directory, process: rand.Uint64()}
+	r := &recorder{Client: c, options: options, directory: directory, process: rand.Uint64(), locationID: directory.files.GetIdentity()}
 	r.savedManifest.Store(directory.copyManifest())
 	return r
 }

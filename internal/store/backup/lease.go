@@ -96,6 +96,6 @@ func (r *recorder) buildRenewal(store protocol.NodeID) *protocol.ExportRequest {
 	}
 	return &protocol.ExportRequest{
 		Shard: leases[0].Shard, Start: getPrefixEnd(""), RenewedLeases: leases,
-		Reader: saved.Reader, Process: r.process, NextErasure: max(saved.NextErasure, 1),
+		Reader: saved.Reader, Process: r.process, Location: r.locationID, NextErasure: max(saved.NextErasure, 1),
 	}
 }

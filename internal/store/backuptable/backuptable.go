@@ -53,11 +53,13 @@ type Table struct {
 // entry is one process of a backup. The copies of a directory have the same reader, and each has its own process.
 type entry struct {
 	backup protocol.BackupState
+	// location is the [protocol.ExportRequest.Location] of the process.
+	location uint64
 	// renewalTime is the store's start for an entry from the file, because the backup may have run until then.
 	renewalTime env.Instant
 	// renewalUnixSeconds decides the expiry.
 	renewalUnixSeconds int64
-	// isReplaced says that another process of the reader has started, and that this one has not renewed since.
+	// isReplaced says that another process has started in the same directory, and that this one has not renewed since.
 	isReplaced bool
 	// isSuperseded says that the process has confirmed that, so a renewal that was still in transit changes nothing.
 	isSuperseded bool
@@ -70,7 +72,18 @@ func (e *entry) VisitFields(c *wire.Codec) {
 
 type entryList []entry
 
-func (l *entryList) VisitFields(c *wire.Codec) { wire.List(c, (*[]entry)(l)) }
+func (l *entryList) VisitFields(c *wire.Codec) {
+	if wire.List(c, (*[]entry)(l)); c.HasMore() { // Release 0.6.0 neither writes nor reads the locations.
+		for index := range *l {
+			wire.Fixed64(c, &(*l)[index].location)
+		}
+	}
+}
+
+// mayShareDirectory reports whether the process of e may have written to the directory from which request comes.
+func (e *entry) mayShareDirectory(request *protocol.ExportRequest) bool {
+	return e.backup.Reader == request.Reader && (e.location == request.Location || e.location == 0 || request.Location == 0)
+}
 
 // Open reads the table's file. An unreadable file counts as an empty one, because every other store has a table too.
 func Open(config Config) *Table {
@@ -93,7 +106,7 @@ func (t *Table) RecordRenewal(request *protocol.ExportRequest) {
 	t.removeExpiredEntries()
 	renewed := entry{
 		backup:      protocol.BackupState{Reader: request.Reader, Process: request.Process, NextErasure: request.NextErasure},
-		renewalTime: t.config.Loop.Now(), renewalUnixSeconds: t.config.Loop.WallTime().Unix(),
+		renewalTime: t.config.Loop.Now(), renewalUnixSeconds: t.config.Loop.WallTime().Unix(), location: request.Location,
 	}
 	index := slices.IndexFunc(t.entries, func(e entry) bool {
 		return e.backup.Reader == request.Reader && e.backup.Process == request.Process
@@ -103,7 +116,7 @@ func (t *Table) RecordRenewal(request *protocol.ExportRequest) {
 	}
 	// Its location still has data, so the process stays listed until the table has its successor.
 	renewed.isSuperseded = request.IsSuperseded && slices.ContainsFunc(t.entries, func(e entry) bool {
-		return e.backup.Reader == request.Reader && e.backup.Process != request.Process && !e.isReplaced
+		return e.mayShareDirectory(request) && e.backup.Process != request.Process && !e.isReplaced
 	})
 	renewed.isReplaced = renewed.isSuperseded
 	if index < 0 || renewed.isReplaced || t.entries[index].isReplaced || t.entries[index].backup != renewed.backup {
@@ -113,7 +126,7 @@ func (t *Table) RecordRenewal(request *protocol.ExportRequest) {
 		t.entries[index] = renewed
 	} else {
 		for other := range t.entries {
-			if t.entries[other].backup.Reader == request.Reader && !request.IsSuperseded {
+			if t.entries[other].mayShareDirectory(request) && !request.IsSuperseded {
 				t.entries[other].isReplaced = true
 			}
 		}

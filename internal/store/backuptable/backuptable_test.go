@@ -95,3 +95,18 @@ func TestSupersededProcessIsNotListedAlthoughItRenewedAfterItsSuccessor(t *testi
 		require.Equal(t, test.expected, s.listProcesses(), name)
 	}
 }
+
+func TestStartedCopyDoesNotReplaceAStoppedBackup(t *testing.T) {
+	s := startStore(t)
+	renewFrom := func(process, location uint64) {
+		s.RecordRenewal(&protocol.ExportRequest{Reader: 7, Process: process, Location: location, NextErasure: 1})
+		s.world.RunFor(time.Second)
+		s.restartStore()
+	}
+	s.renewLeases(1) // of release 0.6.0
+	renewFrom(2, 100)
+	renewFrom(3, 200)
+	require.Equal(t, []uint64{2, 3}, s.listProcesses())
+	renewFrom(4, 100)
+	require.Equal(t, []uint64{3, 4}, s.listProcesses())
+}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
@@ -103,6 +104,13 @@ func (d LocalDirectory) getPath(name string) string { return filepath.Join(strin
 
 // IsRemote implements [Directory].
 func (LocalDirectory) IsRemote() bool { return false }
+
+// GetIdentity returns the inode number, which outlasts a rename, and a mount under another path or on another machine.
+func (d LocalDirectory) GetIdentity() uint64 {
+	var status syscall.Stat_t
+	_ = syscall.Stat(string(d), &status) // It leaves zero.
+	return status.Ino
+}
 
 // Lock implements [Directory].
 func (d LocalDirectory) Lock() (io.Closer, error) {

@@ -44,6 +44,8 @@ type Directory interface {
 	// IsRemote reports that each call is a billed request, that RemoveFile also
 	// ends the reads of an open file, and that Lock excludes no other writer.
 	IsRemote() bool
+	// GetIdentity returns a number that a copy of the directory does not have, or zero if it is unknown.
+	GetIdentity() uint64
 	// Lock creates the directory for a writer.
 	Lock() (io.Closer, error)
 	// ListFiles returns the size of each entry, and has every file that was committed before the call.

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"hash/crc64"
 	"io"
 	"io/fs"
 	"strings"
@@ -40,6 +41,10 @@ func (p *prefix) getObject(name string) object { return object{p.bucket, p.keyPr
 func (p *prefix) IsRemote() bool                     { return true }
 func (p *prefix) Lock() (io.Closer, error)           { return io.NopCloser(nil), nil }
 func (p *prefix) OpenFile(name string) (File, error) { return p.getObject(name).Open() }
+
+func (p *prefix) GetIdentity() uint64 {
+	return crc64.Checksum([]byte(*p.name+"/"+p.keyPrefix), crc64.MakeTable(crc64.ISO))
+}
 
 func (p *prefix) CreateFile(name string) (PendingFile, error) { return p.getObject(name).Create(false) }
 
