@@ -41,6 +41,8 @@ type Config struct {
 	CheckpointBytes int
 	// CheckpointInterval is the longest time before a change starts a checkpoint.
 	CheckpointInterval time.Duration
+	// PurgeInterval separates the removals of deleted values from all files. The default is 24 hours.
+	PurgeInterval time.Duration
 	// LogSegmentBytes is the size at which the log starts another file.
 	LogSegmentBytes int
 	// DiskReserveBytes is the free space below which the store refuses writes. The
@@ -60,6 +62,7 @@ func (c *Config) validate() error {
 		checkNotNegative("CacheBytes", c.CacheBytes),
 		checkNotNegative("CheckpointBytes", c.CheckpointBytes),
 		checkNotNegative("CheckpointInterval", c.CheckpointInterval),
+		checkNotNegative("PurgeInterval", c.PurgeInterval),
 		checkNotNegative("LogSegmentBytes", c.LogSegmentBytes),
 		checkNotNegative("DiskReserveBytes", c.DiskReserveBytes),
 		checkNotNegative("ActivationRate", c.ActivationRate),
@@ -82,6 +85,7 @@ func (c *Config) setDefaults() {
 	c.CacheBytes = cmp.Or(c.CacheBytes, DefaultCacheBytes)
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, DefaultCheckpointBytes)
 	c.CheckpointInterval = cmp.Or(c.CheckpointInterval, DefaultCheckpointInterval)
+	c.PurgeInterval = cmp.Or(c.PurgeInterval, 24*time.Hour)
 	c.ActivationRate = cmp.Or(c.ActivationRate, DefaultActivationRate)
 	c.PruneInterval = cmp.Or(c.PruneInterval, DefaultPruneInterval)
 }

@@ -90,6 +90,7 @@ func Start(loop env.Loop, config Config) (*Store, error) {
 		env.Repeat(loop, config.CheckpointInterval, s.checkpointIfDirty).Stop,
 		env.Repeat(loop, activationInterval, s.activator.refillBudget).Stop,
 		env.Repeat(loop, activationInterval, s.pruner.startStep).Stop,
+		s.startPurges(),
 	)
 	return s, nil
 }
