@@ -56,10 +56,14 @@ func (d deployment) checkPodCount(prefix string, expectedCount int) error {
 // runAdmin corresponds to "kubectl exec controller-0 -- roomd ARGS".
 func (d deployment) runAdmin(t *testing.T, args ...string) string {
 	t.Helper()
-	p := d.getPod("controller-0")
-	output, err := captureOutput(d.buildCommand(p, p.getContainer(), append(args, "--timeout", waitTimeout.String())))
+	output, err := d.tryAdmin(args...)
 	require.NoError(t, err)
 	return output
+}
+
+func (d deployment) tryAdmin(args ...string) (string, error) {
+	p := d.getPod("controller-0")
+	return captureOutput(d.buildCommand(p, p.getContainer(), append(args, "--timeout", waitTimeout.String())))
 }
 
 func (d deployment) getStatus(t *testing.T) (status admin.Status) {

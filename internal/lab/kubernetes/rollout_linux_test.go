@@ -112,13 +112,17 @@ func (d deployment) testGrowthRecord(t *testing.T) {
 	for _, store := range stores[1:] {
 		d.getPod(string(store)).process.killAndWait()
 	}
-	waitUntil(t, func() error { // The command refuses a shard whose leader has not yet noticed the loss of its quorum.
-		if leader := d.getStatus(t).Shards[protocol.SystemShard].Leader; leader != "" {
-			return fmt.Errorf("store %s still leads the system shard", leader)
+	// The command refuses a shard whose leader has not yet noticed the loss of its quorum.
+	// A status without a leader does not exclude one, because source can win an election between the two kills.
+	var recoveryError error
+	waitUntil(t, func() error {
+		_, recoveryError = d.tryAdmin("force-recover", "0", "--from", source, "--accept-data-loss")
+		if recoveryError != nil && strings.Contains(recoveryError.Error(), "needs no recovery") {
+			return recoveryError
 		}
 		return nil
 	})
-	d.runAdmin(t, "force-recover", "0", "--from", source, "--accept-data-loss")
+	require.NoError(t, recoveryError)
 	for _, store := range stores[1:] {
 		d.restartContainer(string(store))
 	}
