@@ -14,6 +14,7 @@
 | The first token's lifetime in the welcome | Later tokens can have another, and a message with that would wait behind the download too. |
 | The client's own clock | A browser's can be wrong by hours. |
 
-Clients of 0.6.0 and Hocuspocus providers still reconnect in this case.
+**Still open.** Clients of 0.6.0 and Hocuspocus providers send a token only when asked, so they still reconnect in this case.
+`TestClientThatAnswersTokenRequestsKeepsItsSocketAfterADownload` has that as an expected failure.
 
 **Test.** `TestClientThatHasNotBeenAskedSendsATokenAtItsExpiryByTheGatewaysClock`, and its counterpart in `sdk/js/test/token.test.js`.
