@@ -17,6 +17,8 @@ A turn also tells its host when its handler has returned, so after a timeout or 
 
 **Cost.** The caller's handler and `New` run twice, or up to about five times for a `Delete`. From the fourth attempt on, a call can fail because of the writes of a failed one, and is then skipped too.
 
+A turn without failures is unchanged within the noise of a shared machine: `BenchmarkTurn/put` took 1.4-1.8 µs before and 1.4-2.0 µs after, in three alternating runs.
+
 **Limits.** An `OnClose` that `Delete` or a restore runs still fails its caller if it times out, ends the process or exceeds the turn's size. `DiscardChild` runs none.
 One that a `Migrate` runs fails that migration, which keeps the close. A callback of a TypeScript timer is not repeated, because the rollback discards its instance.
 
