@@ -49,6 +49,32 @@ This deleted the wait of a transfer for pending departures, and the abort that e
 A replay has no summary. Its gateway instead sends no position while the owner may lack one of its values. In a type with a `Departure`, a socket's first relayed value
 also revokes its neighbours' positions, until the owner returns that value with its next write.
 
+## Cost
+
+A gateway with 5,000 Go clients, each with a cursor, restarted on three CPUs. The figures of 0.6.0 are the tester's, on up to eight.
+
+| | 0.6.0 | Now, two runs |
+|---|---|---|
+| Longest wait of an edit | 22 to 25 s | 50 and 207 ms |
+| Output on the new gateway | 610 to 660 MiB | 6 and 7 MiB |
+| Its resident memory | 1.4 GiB | 118 and 121 MiB |
+| Unrelated readers that closed | 7 of 64 | 0 |
+
+The steady load had 400 sockets, 171 edits/s and 38,000 cursor deliveries per second. Alternating runs differed by up to 45% in one build's median edit latency, because other work shared the machine.
+So 0.6.0 with and without these changes ran side by side on the same two CPUs, six times.
+
+| | Without | With |
+|---|---|---|
+| Gateway CPU per edit, cursors included (µs) | 1,502 to 1,584 | 1,484 to 1,561 |
+| Host CPU per edit (µs) | 839 to 892 | 827 to 892 |
+| Median edit latency (ms) | 12.9 to 24.1 | 12.7 to 22.5 |
+| Median cursor latency (ms) | 21.8 to 32.3 | 20.0 to 31.2 |
+
+The first version cost the gateways 2% more, in two map lookups: the digest of the empty scope, and a socket's own value at each write. Both are gone.
+A table's entry has about 30 more bytes. The audience of 50,000 was not measured, because it needs 32 cores.
+
+With one gateway of each release, and hosts of both, six restarts transferred 1,703 sockets. None closed, and no cursor was repeated.
+
 ## What stays
 
 - A replay delivers all current values, which can be older than those of the lost gateway. Preventing that needs a position after each write of cursors, and

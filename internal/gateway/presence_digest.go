@@ -25,7 +25,10 @@ type entryHistory struct {
 }
 
 // scopeDigests has the sum of a table's digests for each [protocol.PresenceValue.Scope] that has a value.
-type scopeDigests map[string]uint64
+type scopeDigests struct {
+	unscoped uint64
+	byScope  map[string]uint64
+}
 
 func computeDigest(value *protocol.PresenceValue) uint64 {
 	var buffer [32]byte
@@ -38,7 +41,7 @@ func computeDigest(value *protocol.PresenceValue) uint64 {
 }
 
 // replaceValue precedes the assignment of value to entry, which is zero for a socket's first value.
-func (d scopeDigests) replaceValue(entry *presenceEntry, value *protocol.PresenceValue, serial uint64, now env.Instant) {
+func (d *scopeDigests) replaceValue(entry *presenceEntry, value *protocol.PresenceValue, serial uint64, now env.Instant) {
 	if entry.isInitial || now.Sub(entry.changeTime) >= burstGap {
 		entry.settledDigest = entry.digest
 	}
@@ -51,26 +54,31 @@ func (d scopeDigests) replaceValue(entry *presenceEntry, value *protocol.Presenc
 	d.addDigest(value.Scope, entry.digest-previous)
 }
 
-func (d scopeDigests) addDigest(scope string, digest uint64) {
-	if sum := d[scope] + digest; sum != 0 {
-		d[scope] = sum
-	} else {
-		delete(d, scope)
+func (d *scopeDigests) addDigest(scope string, digest uint64) {
+	if scope == "" {
+		d.unscoped += digest
+		return
+	}
+	if d.byScope == nil {
+		d.byScope = map[string]uint64{}
+	}
+	if d.byScope[scope] += digest; d.byScope[scope] == 0 {
+		delete(d.byScope, scope)
 	}
 }
 
 // sumVisible returns the sum for a socket with tags.
-func (d scopeDigests) sumVisible(tags []string) uint64 {
-	sum := d[""]
+func (d *scopeDigests) sumVisible(tags []string) uint64 {
+	sum := d.unscoped
 	for index, tag := range tags {
 		if !slices.Contains(tags[:index], tag) {
-			sum += d[tag]
+			sum += d.byScope[tag]
 		}
 	}
 	return sum
 }
 
 // hasNewScope reports whether a value is visible with newTags, but not with oldTags.
-func (d scopeDigests) hasNewScope(oldTags, newTags []string) bool {
-	return slices.ContainsFunc(newTags, func(tag string) bool { return d[tag] != 0 && !slices.Contains(oldTags, tag) })
+func (d *scopeDigests) hasNewScope(oldTags, newTags []string) bool {
+	return slices.ContainsFunc(newTags, func(tag string) bool { return d.byScope[tag] != 0 && !slices.Contains(oldTags, tag) })
 }

@@ -42,7 +42,7 @@ type presenceSummary struct {
 	// hasOwnValue says that the client's own socket has a value.
 	hasOwnValue bool
 	// volatileDigest identifies a volatile message that the client will resend although the room has handled it, or is zero.
-	volatileDigest uint64
+	volatileDigest uint32
 }
 
 // deliveredValue says that a client needs no value of one source up to rank. payloadHash is zero unless it has that value.
@@ -80,7 +80,7 @@ func (p *presenceSummary) VisitFields(c *wire.Codec) {
 		wire.List(c, &p.dueDepartures)
 	}
 	if c.HasMoreIf(p.volatileDigest != 0) {
-		wire.Fixed64(c, &p.volatileDigest)
+		wire.Uint(c, &p.volatileDigest)
 	}
 }
 

@@ -54,7 +54,7 @@ func (e *presenceEntry) isRepeatedBy(value *protocol.PresenceValue) bool {
 func getPresenceEntry(element *list.Element) *presenceEntry { return element.Value.(*presenceEntry) }
 
 func newPresenceTable() *presenceTable {
-	return &presenceTable{bySource: map[protocol.SocketKey]*list.Element{}, digests: scopeDigests{}}
+	return &presenceTable{bySource: map[protocol.SocketKey]*list.Element{}}
 }
 
 // findEntry returns nil if source has no value. It accepts a nil table.

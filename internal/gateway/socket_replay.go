@@ -78,8 +78,9 @@ func (s *socket) appendPosition() {
 		return
 	}
 	st, w := s.stream, s.stream.worker
-	stamp, hasOwnValue := uint32(st.acks.outputSeq+uint64(st.epoch)), w.view.Format >= protocol.Format7 && s.hasOwnValue()
-	if hasOwnValue {
+	s.session.isPositionMarked = s.session.isPositionMarked || w.view.Format >= protocol.Format7 && s.hasOwnValue()
+	stamp := uint32(st.acks.outputSeq + uint64(st.epoch))
+	if s.session.isPositionMarked {
 		stamp++
 	}
 	switch {
@@ -91,7 +92,7 @@ func (s *socket) appendPosition() {
 		var buffer [40]byte
 		payload := strconv.AppendUint(append(buffer[:0], byte(subprotocol.KindPosition)), uint64(st.epoch), 16)
 		payload = strconv.AppendUint(append(payload, '-'), st.acks.outputSeq, 16)
-		if hasOwnValue {
+		if s.session.isPositionMarked {
 			payload = append(payload, ownValueMark...)
 		}
 		w.writeBuffer = append(websocket.AppendHeader(w.writeBuffer, websocket.OpText, true, len(payload)), payload...)

@@ -21,12 +21,14 @@ type session struct {
 	hadOwnValue    bool // its cursor says that the socket has a presence value
 	transfer       transferState
 	position       positionState
+	// isPositionMarked says that its positions have ownValueMark. A value lasts as long as its socket.
+	isPositionMarked bool
 	// positionStamp changes with the last position that was sent.
 	positionStamp uint32
 	// repetitionCount is the number of its queries that have been repeated, and have yet to be answered again.
 	repetitionCount int32
 	// volatileDigest identifies the last volatile message for the room, or is zero: see socket_volatile.go.
-	volatileDigest uint64
+	volatileDigest uint32
 	// maxMessageSize is the limit that its welcome states, with the kind's byte. Only a token may exceed it.
 	maxMessageSize int32
 	arrival        *arrival // or nil

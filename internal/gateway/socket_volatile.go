@@ -22,7 +22,7 @@ func (s *socket) isResentVolatile(event *protocol.Event) bool {
 	previousDigest, arrived := s.session.volatileDigest, s.session.arrival
 	s.session.volatileDigest = 0
 	if len(event.Tail) == 0 {
-		s.session.volatileDigest = xxhash.Sum64(event.Payload) + s.frameCount
+		s.session.volatileDigest = uint32(xxhash.Sum64(event.Payload) + s.frameCount)
 	}
 	if arrived == nil || !arrived.expectsResend {
 		return false
@@ -32,7 +32,7 @@ func (s *socket) isResentVolatile(event *protocol.Event) bool {
 }
 
 // getHandledVolatileDigest follows the room's rebind of the socket. It returns zero unless the socket's last volatile message preceded that.
-func (s *socket) getHandledVolatileDigest() uint64 {
+func (s *socket) getHandledVolatileDigest() uint32 {
 	isUnanswered := func(event retainedEvent) bool { return event.socket == s && event.IsVolatile }
 	if s.hasDeferredFrame || s.stream.handledFrames.hasReplayedFrameOf(s.id) || s.inputBytes > 0 && slices.ContainsFunc(s.stream.events, isUnanswered) {
 		return 0

@@ -6,6 +6,6 @@
 
 **Cause.** A client cannot know whether a volatile message preceded the rebind, so it resends the last.
 
-**Fix.** The old gateway knows, and puts a hash of that message and its position in the summary. The new gateway discards a first volatile message with that hash. Clients are unchanged. A session grew from 48 to 56 bytes, in a size class of 64. A replay has no old gateway, so it still resends the message.
+**Fix.** The old gateway knows, and puts a hash of that message and its position in the summary. The new gateway discards a first volatile message with that hash. Clients are unchanged. A session has four more bytes. A replay has no old gateway, so it still resends the message.
 
 **Test.** `TestTransferRepeatsNoVolatileMessageThatTheRoomHasHandled`.
