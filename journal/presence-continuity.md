@@ -51,7 +51,7 @@ also revokes its neighbours' positions, until the owner returns that value with 
 
 ## Cost
 
-A gateway with 5,000 Go clients, each with a cursor, restarted on three CPUs. The figures of 0.6.0 are the tester's, on up to eight.
+A gateway with 5,000 Go clients, each with a cursor, restarted on three CPUs, and then on two. The figures of 0.6.0 are the tester's, on up to eight.
 
 | | 0.6.0 | Now, two runs |
 |---|---|---|
