@@ -32,5 +32,6 @@ No run violated P1 to P4. The checker stops at a room's first violation, so it s
 - A rollout's abort on saturated stores had lost four fifths of its edits after a failure. With them, two of five seeds close two or three sockets. The smaller workload closes one with seed 2.
   Both cases are now expected failures. The smaller one closes a socket in 5 to 10 of 60 seeds, and any change of timing alters which, so no seed can be required to pass.
   The saturated stores are degraded in turn, and a handoff meets five elections in 2 s. Adding revert slots more slowly changed nothing, and keeping a displaced store in service for 3 s left 8 of 60.
+  At first the test dropped the rooms of closed sockets from its final check. They now reconnect, and must have every answered edit.
 - A mass join with 0.8 s of saturation evicts nobody, and one at 300 writes per second closes no socket. Both pass.
 - After a zone's cut, 1 to 48 per mille of the streams pause for over 1 s, in nine runs. The goal is 30, so that check is an expected failure.

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/mabrook-studio/roomd/internal/lab/schemaroom"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/internal/protocol/websocket"
+	"github.com/mabrook-studio/roomd/internal/slicesx"
 )
 
 const (
@@ -44,6 +46,7 @@ type schemaRoom struct {
 	client          *recordingClient // nil while the room is idle
 	entryCounts     map[string]int
 	expectedReplies []string
+	commandPaths    []string // one for each of expectedReplies
 }
 
 func startSchemaCluster(t *testing.T, seed uint64) *schemaCluster {
@@ -127,13 +130,14 @@ func (c *schemaCluster) addRoom(entryCount int) *schemaRoom {
 
 func (r *schemaRoom) sendCommand(path, command string) {
 	if c := r.cluster; r.client == nil {
-		r.client, r.expectedReplies = new(recordingClient), nil
+		r.client, r.expectedReplies, r.commandPaths = new(recordingClient), nil, nil
 		address := chooseRandom(c.random, c.cluster.listAddresses(protocol.RoleGateway)...)
 		client := &openingClient{recordingClient: r.client}
 		r.client.Client = websocket.Dial(c.clientProcess, websocket.DialOptions{Address: address, Target: "/rooms/" + r.id}, client)
 		c.waitFor("the socket is open", func() bool { return client.isOpen })
 	}
 	r.expectedReplies = append(r.expectedReplies, strconv.Itoa(r.entryCounts[path]))
+	r.commandPaths = append(r.commandPaths, path)
 	r.client.Send([]byte(command), false)
 }
 
@@ -289,9 +293,11 @@ func TestAbortBesideEditsOnSaturatedStoresClosesNoSocket(t *testing.T) {
 			c := abortOnSaturatedStores(t, test.seed, test.delay)
 			test.editRooms(c)
 			c.waitForRoomsLeft(0)
-			roomCount := len(c.rooms)
-			c.rooms = slices.DeleteFunc(c.rooms, (*schemaRoom).waitForRepliesOrRetryableClose)
-			test.knownCloseCount.CheckValue(t, "closes", roomCount-len(c.rooms))
+			closedRooms := slicesx.Filter(c.rooms, (*schemaRoom).waitForRepliesOrRetryableClose)
+			test.knownCloseCount.CheckValue(t, "closes", len(closedRooms))
+			for _, room := range closedRooms {
+				room.reconnectClient()
+			}
 			c.verifyReturn()
 		})
 	}
@@ -302,6 +308,24 @@ func (r *schemaRoom) waitForRepliesOrRetryableClose() (isClosed bool) {
 	r.cluster.waitFor(r.id+" has answered", func() bool { return len(r.client.messages) >= len(r.expectedReplies) || r.client.closeCode != 0 })
 	require.Equal(r.cluster.t, r.expectedReplies[:len(r.client.messages)], r.client.messages, r.id)
 	return r.client.closeCode == protocol.CloseTryAgainLater
+}
+
+// reconnectClient requires that the room has every answered edit, and no unsent one. Each unanswered edit must have appended one entry.
+func (r *schemaRoom) reconnectClient() {
+	minCounts := maps.Clone(r.entryCounts)
+	for _, path := range r.commandPaths[len(r.client.messages):] {
+		minCounts[path]--
+	}
+	r.client = nil
+	for index, path := range schemaPaths {
+		r.sendCommand(path, "verify "+path)
+		r.cluster.waitFor(r.id+" has answered", func() bool { return len(r.client.messages) > index })
+		count, err := strconv.Atoi(r.client.messages[index])
+		require.NoError(r.cluster.t, err, r.id)
+		require.True(r.cluster.t, minCounts[path] <= count && count <= r.entryCounts[path],
+			"%s has %d entries in %q; expected %d to %d", r.id, count, path, minCounts[path], r.entryCounts[path])
+		r.entryCounts[path], r.expectedReplies[index] = count, r.client.messages[index]
+	}
 }
 
 // editEachRoomOnce is so slow that the edits alone do not saturate the stores.
