@@ -76,5 +76,5 @@ and the check before a receipt is deleted. The tests missed the third at first, 
 ## A receipt from a later history
 
 Suppose that all disks return to a copy, which the failure model excludes, and that an operator then imports a receiver from a later backup. Its receipt can exceed the IDs that the sender now issues,
-so those messages count as handled until the receipt is swept, about 2 minutes later. This was found by reading, and is not fixed. Nothing records that rewind of the sender.
+so those messages count as handled until the receipt is swept, about 2 minutes later. A model tester found this by reading. It is not fixed, and `TestImportedReceiptFromALaterHistorySkipsNoMessage` expects the failure. Nothing records that rewind of the sender.
 Comparing the send time with the time of the import would recognize it, but a fast clock could then run a message twice within the failure model.
