@@ -183,7 +183,9 @@ func (t *writerTracker) applyEvent(file watchedFile, mask uint32) {
 		t.fileStates[file] = fileModified
 	case mask&unix.IN_CLOSE_WRITE != 0:
 		delete(t.fileStates, file)
-		t.overwrittenFiles[file] = true
+		if state != fileOpened { // touch opens a file for writing, and modifies nothing.
+			t.overwrittenFiles[file] = true
+		}
 	case mask&replacementEvents != 0:
 		delete(t.fileStates, file)
 		delete(t.overwrittenFiles, file)

@@ -52,3 +52,23 @@ func TestSecretOfAWriterThatDiesIsNotLoaded(t *testing.T) {
 		require.NoError(t, checkSecret(secret), "the secret in use has no line break either")
 	})
 }
+
+// touch opens the file for writing, and changes no content.
+func TestRenamedSecretNeedsNoLineBreakAfterATouch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		paths := writeFiles(t, fmt.Appendf(nil, "%s\n", testSecret))
+		policy := Policy{FindKey: must(WatchSecrets(newWatcher(t), paths))}
+		touchAndCheckSecret := func(secret []byte) error {
+			require.NoError(t, must(os.OpenFile(paths[0], os.O_WRONLY|os.O_CREATE, 0o600)).Close())
+			time.Sleep(2 * time.Second)
+			return policy.checkToken(must(newToken(jwt.SigningMethodHS256, nil).SignedString(secret)))
+		}
+		secret := bytes.Repeat([]byte("n"), 64)
+		require.NoError(t, os.WriteFile(paths[0], secret[:40], 0o600))
+		require.Error(t, touchAndCheckSecret(secret[:40]))
+
+		require.NoError(t, os.WriteFile(paths[0]+".new", secret, 0o600))
+		require.NoError(t, os.Rename(paths[0]+".new", paths[0]))
+		require.NoError(t, touchAndCheckSecret(secret))
+	})
+}
