@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 
@@ -43,12 +45,12 @@ func Watch(path string, onBuild func(code string, err error)) (stop func(), err 
 	if err != nil {
 		return nil, err
 	}
-	options.Plugins = []api.Plugin{{Name: "watch", Setup: func(build api.PluginBuild) {
+	options.Plugins = append(options.Plugins, api.Plugin{Name: "watch", Setup: func(build api.PluginBuild) {
 		build.OnEnd(func(result *api.BuildResult) (api.OnEndResult, error) {
 			onBuild(getOutput(result))
 			return api.OnEndResult{}, nil
 		})
-	}}}
+	}})
 	watcher, contextError := api.Context(options)
 	if contextError != nil {
 		return nil, contextError
@@ -68,7 +70,23 @@ func newBuildOptions(path string) (api.BuildOptions, error) {
 		MainFields: []string{"browser", "module", "main"}, Conditions: []string{"worker", "browser", "module"},
 		External: []string{serverPackage}, Define: map[string]string{"process.env.NODE_ENV": `"production"`},
 		Sourcemap: api.SourceMapInline, SourcesContent: api.SourcesContentExclude, LogLevel: api.LogLevelSilent,
+		Plugins: []api.Plugin{{Name: "commonjs", Setup: resolveCommonJSEntry}},
 	}, err
+}
+
+var commonJSExport = regexp.MustCompile(`(?m)^module\.exports = `)
+
+// resolveCommonJSEntry accepts an entry point in CommonJS, such as a bundle of release 0.6.0, below a package.json
+// whose type is "module". esbuild reads no package.json for a path that a plugin has resolved.
+func resolveCommonJSEntry(build api.PluginBuild) {
+	entryPath := build.InitialOptions.EntryPoints[0]
+	build.OnResolve(api.OnResolveOptions{Filter: "^" + regexp.QuoteMeta(entryPath) + "$"}, func(api.OnResolveArgs) (result api.OnResolveResult, _ error) {
+		content, _ := os.ReadFile(entryPath) // esbuild reports the error.
+		if commonJSExport.Match(content) {
+			result.Path = entryPath
+		}
+		return result, nil
+	})
 }
 
 func getOutput(result *api.BuildResult) (string, error) {

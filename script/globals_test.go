@@ -113,12 +113,14 @@ func TestEachKindOfModuleLoads(t *testing.T) {
 		"top-level await": "const value = await Promise.resolve(1008); export default { room: " + class + " };",
 		"browser map":     `import value from "library"; export default { room: ` + class + " };",
 		// Release 0.6.0 wrote such bundles.
-		"CommonJS": `const value = require("@roomd/server").CloseCode.PolicyViolation; module.exports = { __esModule: true, default: { room: ` + class + " } };",
+		"CommonJS": `const value = require("@roomd/server").CloseCode.PolicyViolation;
+module.exports = { __esModule: true, default: { room: ` + class + " } };",
 	} {
 		directory := t.TempDir()
 		require.NoError(t, os.MkdirAll(filepath.Join(directory, "node_modules/library"), 0o700))
 		for path, content := range map[string]string{
 			"rooms.js":                          source,
+			"package.json":                      `{ "type": "module" }`,
 			"node_modules/library/package.json": `{ "main": "node.js", "browser": { "./node.js": "./web.js" } }`,
 			"node_modules/library/node.js":      `module.exports = require("path");`,
 			"node_modules/library/web.js":       `module.exports = 1008;`,
