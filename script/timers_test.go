@@ -240,3 +240,36 @@ func TestRoomWithTheTimerChildOfRelease060Opens(t *testing.T) {
 		requireValues(t, client, `room.ensureChild("note", "\0timers"); [...room.listChildren()]`, `["\u0000timers"]`)
 	}
 }
+
+func TestMoveAfterAFailedTimerRestartsTheTimersOfChildren(t *testing.T) {
+	room := roomtest.New(t, loadClass(t, evaluator+`static childTypes = { note: class { `+ticker+` } };`))
+	client := room.Connect()
+	requireValues(t, client, `room.ensureChild("note", "a").getInstance(Object); void setTimeout(() => { throw new Error(); }, 10)`, `undefined`)
+	room.AdvanceClock(50 * time.Millisecond)
+	room.Move()
+	requireFrames(t, room, client, 100*time.Millisecond, "a#0")
+	require.Len(t, room.TakeFailures(), 1)
+}
+
+// A move constructs only the first instances of a room that has many.
+func TestInstancesWithTimersAreListedFirst(t *testing.T) {
+	host := newTestHost(t, loadClass(t, requestEvaluator+`static childTypes = { note: class { start() { setTimeout(() => {}, 1000); } } };`))
+	sendRequest(host, `for (const name of "abc") room.ensureChild("note", name).getInstance(Object)`)
+	objects := host.Room.ListInstances()
+	require.Len(t, objects, 4)
+	sendRequest(host, `room.getChild("c").getInstance(Object).start()`)
+	require.Equal(t, []string{objects[0], objects[3], objects[1], objects[2]}, host.Room.ListInstances())
+}
+
+func TestTimersRestartAfterOneHasTimedOut(t *testing.T) {
+	host := newTestHost(t, loadClass(t, ticker+requestEvaluator))
+	sendRequest(host, ``)
+	host.ReloadRoom()
+	host.RunTurn(app.Event{Kind: app.EventTimer, Failure: fmt.Errorf("the turn timed out")})
+	require.True(t, host.Timers.IsPending)
+	host.Now = host.Now.Add(time.Second)
+	require.EqualValues(t, host.Now.UnixNano(), host.Timers.DueTime)
+	host.RunTurn(app.Event{Kind: app.EventTimer})
+	host.Now = host.Now.Add(100 * time.Millisecond)
+	require.Len(t, host.RunTurn(app.Event{Kind: app.EventTimer}).Outputs, 1)
+}

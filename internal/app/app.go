@@ -99,8 +99,8 @@ type Room interface {
 	// ImportWrites follows the last chunk, with the writes of the turns that the
 	// source ran after ExportCache. It discards the instances if [InvalidatesInstances].
 	ImportWrites(writes []protocol.Write)
-	// ListInstances returns a value of Event.Object for each object that has an instance.
-	// They are sorted, which puts parents first.
+	// ListInstances returns a value of Event.Object for each object that has an instance, or whose timers await a restart.
+	// The root and the objects with timers come first. Within both groups, parents precede their children.
 	ListInstances() []string
 }
 

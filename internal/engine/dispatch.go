@@ -23,7 +23,11 @@ func (r *room) RunTurn(event *app.Event, effects *app.Effects) error {
 	r.restarts.inheritTimers(event)
 	restartedPrefix, isRestart := r.restarts.findDuePrefix(event)
 	err := r.runEvent(event, effects)
-	if isRestart && !effects.Repeat {
+	switch {
+	case effects.Repeat:
+	case event.Kind == app.EventTimer && event.Failure != nil: // Its turn has constructed nothing.
+		r.restarts.dueTime = event.Instant.Add(timerRestartDelay)
+	case isRestart:
 		r.restarts.removePrefix(restartedPrefix) // If its constructor has failed, the next event that needs it tries again.
 	}
 	effects.Timers = r.describeTimers()

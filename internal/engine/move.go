@@ -23,14 +23,23 @@ func (r *room) ImportWrites(writes []protocol.Write) {
 	}
 }
 
-func (r *room) ListInstances() (prefixes []string) {
+func (r *room) ListInstances() []string {
+	var first, others []string
+	if r.restarts.hasInherited { // The target of a move still has to construct what it has discarded.
+		first = slices.Clone(r.restarts.prefixes)
+	}
 	for prefix, object := range r.objects {
-		if object.handler != nil {
-			prefixes = append(prefixes, prefix)
+		switch {
+		case object.handler == nil:
+		case prefix == rootPrefix || object.timerCount > 0:
+			first = append(first, prefix)
+		default:
+			others = append(others, prefix)
 		}
 	}
-	slices.Sort(prefixes) // a child's prefix extends that of its parent
-	return prefixes
+	slices.Sort(first) // a child's prefix extends that of its parent
+	slices.Sort(others)
+	return append(slices.Compact(first), others...)
 }
 
 func (r *room) constructInstance(prefix string) error {

@@ -20,6 +20,7 @@ type construction struct {
 func (r *room) startConstruction(kind app.EventKind, objects []string, done func()) {
 	if a := r.activity; a != nil && a.instance != nil && r.isBetweenBatches() {
 		existing := a.instance.ListInstances()
+		slices.Sort(existing)
 		objects = slices.DeleteFunc(objects, func(object string) bool {
 			_, exists := slices.BinarySearch(existing, object)
 			return exists
