@@ -33,6 +33,15 @@ Waking every room of a script after a takeover would defeat hibernation. So the 
 A runtime that has exceeded a limit is still closed. The interruption skips `finally` blocks, so a library's current transaction could stay open, and the other rooms would give wrong answers.
 Their loss is logged, and their constructors run again. The faulty room then gets its own runtime, so it does this once per host and ten minutes.
 
+Waiting in order is fair by turns, and not by time, so [a room with consecutive long turns starved the others](bugs/slow-script-room-starves-its-neighbors.md). That room now leaves.
+
+| Option | Why not |
+|---|---|
+| A room keeps the runtime for its whole batch | A batch has at most 4 ms of work, which is still too little per turn of 200 ms |
+| The slow room pauses for as long as its turn took | It would halve that room's rate, although other cores may be free |
+| The waiting rooms leave | That ends the timers of healthy rooms again |
+| **The slow room gets its own runtime** | Chosen. It loses its own timers once. Turns of up to 20 ms do not count, and rooms waited for those in 0.6.0 too. |
+
 ## Cost
 
 `go test ./script -bench .`, five alternating runs on 3 cores of a shared machine, in µs: the median and the range. They include `roomtest`, whose commits are free.

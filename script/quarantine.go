@@ -10,7 +10,7 @@ import (
 
 const quarantineDuration = 10 * time.Minute
 
-// quarantine has the rooms that have recently exceeded a limit. Each gets a runtime of its own, because a client
+// quarantine has the rooms that have recently exceeded a limit, or starved their neighbors. Each gets a runtime of its own, because a client
 // that repeats the frame would otherwise make one shared runtime after another fail. It is safe for concurrent use.
 type quarantine struct {
 	mutex    sync.Mutex

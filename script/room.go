@@ -2,6 +2,7 @@ package script
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"github.com/mabrook-studio/roomd"
@@ -100,6 +101,8 @@ func (m *room) BeginTransaction(hasTimers bool, suspend func(work func())) error
 	err := m.lease.Reacquire(timeout, suspend)
 	if err == nil {
 		m.renewLimits()
+	} else if errors.Is(err, pool.ErrSlow) {
+		m.program.quarantine.addRoom(m.roomID)
 	}
 	return err
 }

@@ -2,7 +2,7 @@
 //
 // Invariant: a turn has a runtime to itself, and blocks its worker for at most maxComputeWait. A room prefers the runtime
 // that has its instances. Those are a cache, so the room can leave them and construct them again in another runtime.
-// A room that would lose timers waits longer instead, but without a worker.
+// A room that would lose timers waits longer instead, but without a worker. One that keeps such rooms waiting must leave.
 //
 // For example, rooms A and B share a runtime, and a turn of A is suspended within JavaScript while the store reads a page.
 // A turn of B finds the runtime waiting, and joins a free one. If B blocked instead, it could hold the only worker on which A can resume.
@@ -29,6 +29,7 @@ const (
 var (
 	ErrBusy   = errors.New("another room holds the JavaScript runtime for too long")
 	ErrFailed = errors.New("another room has exceeded a limit of the shared JavaScript runtime")
+	ErrSlow   = errors.New("the room's long turns have kept other rooms waiting for the shared JavaScript runtime")
 )
 
 // Runtime is what the pool needs of a runtime. Only the holder calls it, except for GetWaitDuration.
@@ -58,6 +59,7 @@ type slot[R Runtime] struct {
 	token chan struct{}
 	// isHolderSuspended says that the holder has got the token without a worker, and waits for one.
 	isHolderSuspended atomic.Bool
+	contention        contention
 
 	// The pool's mutex guards these.
 	leaseCount   int
@@ -73,6 +75,10 @@ func New[R Runtime](newRuntime func() (R, error)) *Pool[R] { return &Pool[R]{new
 type Lease[R Runtime] struct {
 	pool *Pool[R]
 	slot *slot[R]
+
+	turnStartTime time.Time
+	streak        streakShare
+	mustLeave     bool
 }
 
 // GetRuntime may be used between [Pool.Acquire] and [Lease.Release].
@@ -81,7 +87,7 @@ func (l *Lease[R]) GetRuntime() R { return l.slot.runtime }
 // Acquire returns a new lease, whose runtime the caller holds.
 func (p *Pool[R]) Acquire() (*Lease[R], error) {
 	if s := p.takeFreeSlot(); s != nil {
-		return &Lease[R]{p, s}, nil
+		return &Lease[R]{pool: p, slot: s, turnStartTime: time.Now()}, nil
 	}
 	lease, err := p.AcquirePrivate()
 	if err == nil {
@@ -98,18 +104,23 @@ func (p *Pool[R]) AcquirePrivate() (*Lease[R], error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Lease[R]{p, &slot[R]{runtime: runtime, token: make(chan struct{}, 1), leaseCount: 1}}, nil
+	s := &slot[R]{runtime: runtime, token: make(chan struct{}, 1), leaseCount: 1}
+	return &Lease[R]{pool: p, slot: s, turnStartTime: time.Now()}, nil
 }
 
 // Reacquire takes the runtime for another turn. If timeout is positive, it waits that long within
 // suspend, behind those that have waited longer. After an error, the caller must call [Lease.End].
 func (l *Lease[R]) Reacquire(timeout time.Duration, suspend func(work func())) (err error) {
 	s := l.slot
-	if timeout == 0 {
+	if l.mustLeave {
+		err = ErrSlow
+	} else if timeout == 0 {
 		err = s.awaitToken(maxComputeWait)
 	} else if err = s.awaitToken(minSuspension); errors.Is(err, ErrBusy) {
 		result := make(chan error, 1)
+		s.contention.waiterCount.Add(1)
 		suspend(func() { result <- s.awaitHandoff(timeout) })
+		s.contention.waiterCount.Add(-1)
 		select {
 		case err = <-result:
 		default: // The process is ending, so suspend has not waited.
@@ -121,6 +132,7 @@ func (l *Lease[R]) Reacquire(timeout time.Duration, suspend func(work func())) (
 	if err != nil {
 		l.pool.RelocationCount.Add(1)
 	}
+	l.turnStartTime = time.Now()
 	return err
 }
 
@@ -188,7 +200,10 @@ func (p *Pool[R]) takeFreeSlot() *slot[R] {
 }
 
 // Release ends a turn. It closes a runtime that has failed, so all its rooms construct their instances again.
-func (l *Lease[R]) Release() { l.pool.releaseSlot(l.slot) }
+func (l *Lease[R]) Release() {
+	l.mustLeave = l.slot.contention.recordTurn(&l.streak, l.turnStartTime)
+	l.pool.releaseSlot(l.slot)
+}
 
 func (p *Pool[R]) releaseSlot(s *slot[R]) {
 	for {
@@ -240,7 +255,7 @@ func (l *Lease[R]) requestCleanup(change func()) {
 	l.slot.needsCleanup.Store(true)
 	l.pool.mutex.Unlock()
 	if l.slot.tryToken() {
-		l.Release()
+		l.pool.releaseSlot(l.slot)
 	}
 }
 
