@@ -6,6 +6,8 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/yjs/internal/lib0"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
 	"github.com/mabrook-studio/roomd/yjs/internal/update"
@@ -16,6 +18,13 @@ import (
 //
 // The document's first state vector therefore carries a challenge: it reports the marker only up to a clock that
 // depends on the socket. Yjs answers with the rest of the marker, so a SyncStep2 shows to which socket's vector it belongs.
+
+// needsChallenge is false for a viewer below stored format 7, because its room can move to a host of 0.6.0.
+// That release challenges only editors, and so stores a SyncStep2 that fails the challenge without a check of the access.
+func (c client) needsChallenge(object roomd.Object) bool {
+	format, _ := object.StoredFormat() // It fails only for a stale handle.
+	return c.isHocuspocus() && (c.access == ReadWrite || format >= int(protocol.Format7))
+}
 
 // computeChallengeClock returns a clock that is above zero and below the length of any marker.
 func (c client) computeChallengeClock() uint64 {

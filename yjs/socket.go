@@ -204,7 +204,7 @@ func (d *document) sendDocument(object roomd.Object, c client, payload []byte) e
 	d.vector = content.ComputeStateVector()
 	switch {
 	case c.awaitsSyncStep2: // The provider counts one answer, however many vectors it has sent, and that is outstanding.
-	case c.phase == phaseOpen && c.isHocuspocus():
+	case c.phase == phaseOpen && c.needsChallenge(object):
 		c.awaitsSyncStep2 = true
 		c.aheadVector = d.selectAheadEntries(vector)
 		c.hadMarker = vector[d.marker.Client] != 0

@@ -1,14 +1,17 @@
 package yjs_test
 
 import (
+	"bytes"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/protocol"
 	"github.com/mabrook-studio/roomd/roomtest"
 	"github.com/mabrook-studio/roomd/yjs/internal/background"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
@@ -86,5 +89,21 @@ func TestQueuedSyncStep2OfAViewerDoesNotConfirmItsIgnoredEdits(t *testing.T) {
 		viewer := connectProvider(t, socket, hocuspocus, decodeUpdate(t, fetchCopy(room)), decodeUpdate(t, edit))
 		viewer.sendMessage(message.SyncStep2, []byte(emptyUpdate))
 		assert.Equal(t, []message.Type{message.UpdateRejected}, viewer.handleMessages(), name)
+	}
+}
+
+// A host of 0.6.0 stores a SyncStep2 that fails the challenge of its socket, whatever that socket's access.
+func TestViewerGetsNoChallengeBelowFormat7(t *testing.T) {
+	const prefix = message.Prefix("\x01a")
+	for format, expectsChallenge := range map[protocol.Format]bool{protocol.Format6: false, protocol.Format7: true} {
+		host := newHostAtFormat(t, format, documentType, "")
+		vector := host.createCopy(1).ComputeStateVector().Encode()
+		host.lastSocket++
+		host.runEvent(protocol.Event{Kind: protocol.EventOpen, Request: &protocol.Request{Claims: []byte(`{"role":"viewer"}`)}})
+		outputs := host.runEvent(protocol.Event{Binary: true, Payload: prefix.Encode(message.SyncStep1, vector)})
+		messageType, payload, err := prefix.Decode(outputs[0].Payload)
+		require.NoError(t, err)
+		require.Equal(t, message.SyncStep1, messageType)
+		assert.Equal(t, expectsChallenge, !bytes.Equal(vector, payload), "format %d", format)
 	}
 }
