@@ -99,6 +99,28 @@ func TestProviderThatNeverBeginsAHandshakeMakesTheConnectionReconnect(t *testing
 	c.expectClose(client, protocol.CloseTryAgainLater, "needs a new handshake")
 }
 
+// The queued handshake of a destroyed provider has opened the document, so its successor has missed the room's state vector.
+func TestRepeatedHandshakeWithoutAnAnswerMakesTheConnectionReconnect(t *testing.T) {
+	for _, isAnswered := range []bool{false, true} {
+		c := startDocumentCluster(t, Config{})
+		client := c.openDocuments(2, false)
+		c.RunFor(time.Minute)
+		for range 2 {
+			client.sendHandshake("1", "")
+			c.RunFor(14 * time.Second)
+		}
+		require.False(t, client.isClosed())
+		if isAnswered {
+			client.sendProviderMessage("1", syncStep2, "")
+			client.sendProviderMessage("1", syncStep1, "")
+			c.RunFor(time.Minute)
+			assert.False(t, client.isClosed())
+		} else {
+			c.expectClose(client, protocol.CloseTryAgainLater, "needs a new handshake")
+		}
+	}
+}
+
 func TestFailingTokenFunctionLeavesTheOtherDocumentsConnected(t *testing.T) {
 	for earlierCount := range 2 {
 		c := startDocumentCluster(t, Config{})

@@ -49,7 +49,7 @@ type provider struct {
 	state   providerState
 	// route is nil unless state is providerOpen.
 	route *route
-	// timer is nil in a state without a timeout.
+	// timer is nil unless the state has a timeout, or updateAnswerTimeout has started one.
 	timer env.Timer
 	// token and statelessMessages are frames that wait for a route. token is nil until one has arrived.
 	token, statelessMessages []byte
@@ -100,9 +100,24 @@ func (c *Connection) selectDestination(prefix []byte, size int64) destination {
 	case r == nil:
 		return c.continueHandshake(p, body)
 	default:
+		c.updateAnswerTimeout(p, body)
 		r.progress.recordMessage(body)
 		p.hasDiscardedUpdates = p.hasDiscardedUpdates && !r.progress.hasSyncStep2
 		return destination{route: r}
+	}
+}
+
+// updateAnswerTimeout gives p, which has a route, handshakeTimeout for its first SyncStep2 once it has repeated its state vector.
+//
+// The room sends its own vector only once. Suppose that a provider is destroyed while its handshake is in the connection's queue.
+// That handshake opens a route, and nothing receives the room's vector. A later provider of that address could never answer it.
+func (c *Connection) updateAnswerTimeout(p *provider, body []byte) {
+	switch progress := p.route.progress; {
+	case progress.hasSyncStep2:
+	case IsSyncStep2(body):
+		stopTimer(&p.timer)
+	case progress.hasSyncStep1 && isSyncStep1(body) && p.timer == nil:
+		p.timer = c.loop.AfterFunc(handshakeTimeout, c.forceReconnect)
 	}
 }
 
