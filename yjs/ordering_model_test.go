@@ -47,6 +47,8 @@ type shardState struct {
 	remnant   *protocol.Provenance
 	time      time.Time
 	states    map[int]copyState
+	// deletionCounts has the number of deletions of each path in the history that the shard continues.
+	deletionCounts map[string]int
 }
 
 // orderingModel runs the real document, and the rules of the stores for fences, tombstones and remnants.
@@ -57,17 +59,21 @@ type orderingModel struct {
 	copies          []modelCopy
 	replica, backup shardState
 	recoveryCount   uint32
+	// hasLostDeletion has the paths of which a recovery has lost a deletion.
+	hasLostDeletion map[string]bool
 	// actions are those of the current cluster.
 	actions []string
 }
 
 func (s shardState) clone() shardState {
-	s.keys, s.states = s.keys.Copy(), maps.Clone(s.states)
+	s.keys, s.states, s.deletionCounts = s.keys.Copy(), maps.Clone(s.states), maps.Clone(s.deletionCounts)
 	return s
 }
 
 func newShardState(now time.Time) shardState {
-	return shardState{keys: new(btree.Map[string, string]), tombstone: new(protocol.Tombstone), time: now, states: map[int]copyState{}}
+	return shardState{
+		keys: new(btree.Map[string, string]), tombstone: new(protocol.Tombstone), time: now, states: map[int]copyState{}, deletionCounts: map[string]int{},
+	}
 }
 
 // runInRoom calls work under a new epoch of the room, which it creates if necessary.
@@ -86,6 +92,11 @@ func (m *orderingModel) runInRoom(path string, work func(*documentHost)) {
 }
 
 func (m *orderingModel) endCopies(pathPrefix string) {
+	for _, path := range m.paths {
+		if strings.HasPrefix(path, pathPrefix) {
+			m.deletionCounts[path]++
+		}
+	}
 	for index, localCopy := range m.copies {
 		if strings.HasPrefix(localCopy.path, pathPrefix) {
 			m.states[index] = copyEnded
@@ -123,6 +134,9 @@ func (m *orderingModel) pruneRoom() {
 }
 
 func (m *orderingModel) recoverFrom(replica shardState) {
+	for path, count := range m.deletionCounts {
+		m.hasLostDeletion[path] = m.hasLostDeletion[path] || count > replica.deletionCounts[path]
+	}
 	m.shardState = replica.clone()
 	m.recoveryCount++
 	now := m.host.Now
@@ -166,6 +180,7 @@ func (m *orderingModel) restoreBackup() {
 
 func (m *orderingModel) replaceCluster(random *rand.Rand) {
 	m.shardState, m.actions, m.recoveryCount = newShardState(m.host.Now), nil, 0
+	clear(m.hasLostDeletion)
 	m.host.Format = protocol.LatestFormat
 	m.host.History = &protocol.RoomHistory{Cluster: protocol.NewClusterID(1, random.Uint32(), m.host.Format)}
 	for index := range m.copies {
@@ -238,8 +253,7 @@ func (m *orderingModel) listAllowedCodes(index int) []int {
 		}
 		return []int{yjs.CloseStale, yjs.CloseUnordered}
 	case copyLost:
-		hasDeleted := slices.ContainsFunc(m.actions, func(action string) bool { return strings.HasPrefix(action, "delete") })
-		if !cluster.PredatesFormat6() && !hasRestored && !slices.Contains(m.actions, "prune") && !hasDeleted {
+		if !cluster.PredatesFormat6() && !hasRestored && !slices.Contains(m.actions, "prune") && !m.hasLostDeletion[m.copies[index].path] {
 			return []int{0}
 		}
 		return []int{0, yjs.CloseUnordered}
@@ -263,7 +277,7 @@ func (m *orderingModel) checkCopies(message ...any) {
 func newOrderingModel(t *testing.T, rootType *roomd.Type, format protocol.Format) *orderingModel {
 	host := newDocumentHost(t, rootType, "")
 	host.Format, host.History = format, &protocol.RoomHistory{Cluster: protocol.NewClusterID(1, 0, format)}
-	m := &orderingModel{shardState: newShardState(host.Now), host: host, paths: []string{""}}
+	m := &orderingModel{shardState: newShardState(host.Now), host: host, paths: []string{""}, hasLostDeletion: map[string]bool{}}
 	if rootType == treeType {
 		m.paths = []string{"a/body", "a/body", "b/body"}
 	}

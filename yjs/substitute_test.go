@@ -65,12 +65,20 @@ func TestCopyWithALongerFormOfTheMarkerIsCurrentUntilADeletion(t *testing.T) {
 			for _, isPosted := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%s, isPosted=%t", name, isPosted), func(t *testing.T) {
 					host, localCopy := prepareCopy(t, format)
-					if format >= protocol.Format6 && name != "lost adoption" {
-						host.requireCloseCode(yjs.CloseUnordered, localCopy, "the copy is from another lifetime")
-						return
-					}
 					localCopy = update.Merge(localCopy, decodeUpdate(t, encodeInsertion(2, 0, "b")))
 					copies := []update.Update{host.fetchCopy()}
+					if format >= protocol.Format6 && name != "lost adoption" {
+						host.requireCloseCode(yjs.CloseUnordered, localCopy, "the copy is from another lifetime")
+						require.Zero(t, host.fetchCopy().ComputeStateVector()[2], "the refused copy changed the document")
+						if isPosted {
+							host.sendRequest(http.MethodPost, localCopy.Encode())
+							require.EqualValues(t, 1, host.fetchCopy().ComputeStateVector()[2])
+							copies = append(copies, host.fetchCopy(), host.createCopy(3))
+						}
+						host.requireStaleOnlyAfterDeletion(copies...)
+						host.requireRefusal(localCopy, "the copy undid a deletion")
+						return
+					}
 					if isPosted {
 						host.sendRequest(http.MethodPost, localCopy.Encode())
 						copies = append(copies, host.requireCloseCode(0, host.createCopy(3), "a new client was refused"))
@@ -89,14 +97,21 @@ func TestCopyWithALongerFormOfTheMarkerIsCurrentUntilADeletion(t *testing.T) {
 }
 
 func TestSubstituteThatALostPeriodRetiredGetsASubstitute(t *testing.T) {
-	host, localCopy := loseRestore(t, protocol.FormatEpochPrefixes) // A later format refuses a copy from a lost restore.
-	for range 3 {
-		localCopy = host.loseUndeletion(host.requireCloseCode(0, host.requireCloseCode(0, localCopy)))
-	}
-	localCopy = host.requireCloseCode(0, host.requireCloseCode(0, localCopy))
-	host.runRestoreCommand(host.Store.Keys.Copy())
-	host.requireRefusal(localCopy, "the copy undid a restore")
-	host.requireStaleOnlyAfterDeletion(host.fetchCopy())
+	runAtEachFormat(t, func(t *testing.T, format protocol.Format) {
+		host, localCopy := loseRestore(t, format)
+		extendCopy := host.loseUndeletion
+		if format >= protocol.Format6 { // A copy from a lost restore or deletion is refused, so only a lost adoption extends a marker.
+			host, localCopy = extendedCopyCases["lost adoption"](t, format)
+			extendCopy = func(content update.Update) update.Update { return update.Merge(content, extendMarkers(content, 2)) }
+		}
+		for range 3 {
+			localCopy = extendCopy(host.requireCloseCode(0, host.requireCloseCode(0, localCopy)))
+		}
+		localCopy = host.requireCloseCode(0, host.requireCloseCode(0, localCopy))
+		host.runRestoreCommand(host.Store.Keys.Copy())
+		host.requireRefusal(localCopy, "the copy undid a restore")
+		host.requireStaleOnlyAfterDeletion(host.fetchCopy())
+	})
 }
 
 func TestCopyThatHasUsedEverySubstituteIsKept(t *testing.T) {
