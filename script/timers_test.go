@@ -273,3 +273,20 @@ func TestTimersRestartAfterOneHasTimedOut(t *testing.T) {
 	host.Now = host.Now.Add(100 * time.Millisecond)
 	require.Len(t, host.RunTurn(app.Event{Kind: app.EventTimer}).Outputs, 1)
 }
+
+func TestTimerOfAChildEndsInTheTurnThatEndsTheChild(t *testing.T) {
+	const setTimer = `setTimeout((root) => root.broadcast("fired"), 10);`
+	for source, expected := range map[string][]string{
+		setTimer:                    {"fired"},
+		setTimer + `note.delete();`: nil,
+		setTimer + `note.abort();`:  nil,
+		`note.delete();` + setTimer: nil,
+		`note.abort();` + setTimer:  nil,
+	} {
+		room := roomtest.New(t, loadClass(t, evaluator+`static childTypes = { note: class { onAlarm(note) { `+source+` } } };`))
+		client := room.Connect()
+		requireValues(t, client, `room.ensureChild("note", "a").setAlarm(room.now + 1)`, `undefined`)
+		room.AdvanceClock(time.Second)
+		require.Equal(t, expected, client.ReceiveText(), source)
+	}
+}
