@@ -208,16 +208,19 @@ func TestRecoveredPanicOfANestedConstructorOrCloseHandlerCommitsNothing(t *testi
 		openChildSockets(host, handler)
 		host.CrashRoom()
 		expectedKeys := host.Store.Keys.Keys()
+		var recovered any
 		_ = runRequest(host, handler, func(root roomd.Object) error {
-			defer func() { _ = recover() }()
+			defer func() { recovered = recover() }()
 			_ = call(handler, must(root.GetChild("child")))
 			return nil
 		})
 		if name == "New" {
+			require.NotNil(t, recovered)
 			require.Equal(t, expectedKeys, host.Store.Keys.Keys())
 		} else { // The request runs again, without that OnClose.
 			require.Subset(t, expectedKeys, host.Store.Keys.Keys())
 			require.Less(t, host.Store.Keys.Len(), len(expectedKeys))
+			require.ErrorIs(t, runRequest(host, handler, func(root roomd.Object) error { return getError(root.GetChild("child")) }), roomd.ErrNotFound)
 		}
 	}
 }

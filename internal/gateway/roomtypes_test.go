@@ -28,6 +28,16 @@ func TestTypeKeepsItsSettingsWithoutAHost(t *testing.T) {
 	assert.NotContains(t, c.sendRaw(formatPostHead("large/a", largeMessageSize)).received, "413")
 }
 
+func TestProviderWithAValidTokenIsClosedTemporarilyWithoutAHost(t *testing.T) {
+	c, host := startTokenCluster(t, Config{}, false)
+	c.controller.RemoveMember(host.ID)
+	c.RunFor(settleTime)
+	token := string(hocuspocus.AppendField([]byte(hocuspocus.TypeToken), signToken(t, tokenRoom)))
+	for _, target := range []string{tokenRoom, "document"} {
+		c.expectClose(c.openProvider(target, token), protocol.CloseTryAgainLater, "no reachable owner")
+	}
+}
+
 func TestRequestIsRefusedTemporarilyWhileTheSettingsOfItsTypeAreUnknown(t *testing.T) {
 	policy := auth.Policy{FindKey: func(*jwt.Token) (any, error) { return tokenSecret, nil }, AllowsAnonymous: true}
 	c := startCluster(t, Config{Authorize: policy.Authorize})

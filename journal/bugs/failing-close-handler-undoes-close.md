@@ -22,4 +22,4 @@ A turn without failures is unchanged within the noise of a shared machine: `Benc
 **Limits.** An `OnClose` that `Delete` or a restore runs still fails its caller if it times out, ends the process or exceeds the turn's size. `DiscardChild` runs none.
 One that a `Migrate` runs fails that migration, which keeps the close. A callback of a TypeScript timer is not repeated, because the rollback discards its instance.
 
-**Tests.** internal/apitest/close_failure_test.go.
+**Tests.** internal/apitest/close_failure_test.go. close_interruption_test.go has the first limit as an expected failure.
