@@ -132,3 +132,22 @@ tests run the same code on real goroutines under the detector.
 | A mock store of package `backup` panicked on a `LeaderQuery`. | The client sends one when a reply is slow. The package ran at nice 10, at a load average over 100. | The mock ignores it. Small packages that use real sockets or processes run at normal priority; the times above precede that. |
 | Under the race detector, a Yjs room exceeded its limit after a replacement. | A turn stops shrinking blocks after 1 s of real time, and the test expected it to finish. | The test runs under `synctest`, where computation takes no time. |
 | None yet. | The child process of an expected failure had a fixed timeout of 5 minutes. The simulator can get almost no CPU time for that long. | The child gets the rest of its parent's `-timeout`. |
+
+## Separate CPUs instead of priorities
+
+Priorities did not protect the real-time tests. On a new machine with empty caches, whose hypervisor withheld a quarter of the CPU time, the load average reached 345 and seven of them failed.
+The compilers of the cluster jobs ran at normal priority, beside the tests.
+
+| Option | Verdict |
+|---|---|
+| A lane of four CPUs per cluster job | Not built. A cluster under the race detector needs many CPUs for a moment at its start, and few afterwards. |
+| Real-time tests alone, and then everything else | Not built. `go test ./...` has both kinds, and CI must run that command. |
+| **Compile first. Then real-time tests get three quarters of the CPUs, and other unit tests and the linters the rest. The race detector's virtual-time jobs run last, on all.** | Chosen. It costs wall time, since the real-time tests mostly wait. |
+
+On 16 CPUs, beside other work on the machine, a run took 32 minutes, and none of the seven tests failed. One seeded test started late and ran for over five minutes, so such tests now start first.
+Of the seven failures, only the [timeout of `erase`](bugs/erase-rewrites-the-whole-database.md) has been reproduced by starving it.
+
+| Symptom in that run | Cause | Change |
+|---|---|---|
+| Two browser tests dragged beside their note. | A new cluster's epoch of 16 digits wrapped the page's header, and moved the board down. | The header shows the last digits. |
+| `force-recover` in the Kubernetes test answered "needs no recovery". | The test waited for a status without a leader. By its timing, the surviving store had won an election between the two kills, and had not reported that yet. | The test repeats the command while it gives that answer. |
