@@ -21,7 +21,7 @@ type messageRouter struct {
 	channelBudget               messagechannel.Budget
 	// copyCount counts the rooms with an incomingCopy.
 	copyCount int
-	// withholdingRooms has the rooms with withheld messages.
+	// withholdingRooms has the rooms whose channels wait for the end of a restore: see message_restore.go.
 	withholdingRooms slicesx.OrderedSet[*room]
 }
 

@@ -24,18 +24,12 @@ func (m *roomMessages) countUnansweredMessages() (count int) {
 	for _, c := range m.channels {
 		count += c.CountMessages()
 	}
-	return count + len(m.withheld)
+	return count
 }
 
 // sendMessages takes messages whose turns have committed.
 func (r *room) sendMessages(messages []protocol.RoomMessage) {
 	r.host.metrics.pendingMessages.Add(float64(len(messages)))
-	if !r.withholdMessages(messages) {
-		r.addToChannels(messages)
-	}
-}
-
-func (r *room) addToChannels(messages []protocol.RoomMessage) {
 	m := r.ensureMessages()
 	r.host.messages.channelBudget.MaxBytes = r.host.config.MaxCacheBytes / pendingMessageDivisor
 	if m.channels == nil {
@@ -61,6 +55,9 @@ func (c *channel) offerMessages() {
 		return
 	case c.IsEmpty():
 		delete(r.messages.channels, c.receiver)
+		return
+	case r.isRestoreUnfinished():
+		h.messages.withholdingRooms.Add(r)
 		return
 	case c.NeedsLoad():
 		c.loadMessages()

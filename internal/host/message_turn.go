@@ -28,8 +28,6 @@ type roomMessages struct {
 	// channels has the messages that the room has sent, by receiver.
 	channels map[protocol.RoomID]*channel
 	inbox    inbox
-	// withheld has the committed messages that wait for the end of a restore: see message_restore.go.
-	withheld []protocol.RoomMessage
 
 	// callbacks has one element for each queued [app.EventMessage]. Those events share a sender, so they run in this order.
 	callbacks deque.Deque[func(protocol.MessageOutcome)]
@@ -53,7 +51,7 @@ func (r *room) ensureMessages() *roomMessages {
 // hasMessageWork reports whether the room needs its ownership for messages, even if it hibernates.
 func (r *room) hasMessageWork() bool {
 	m := r.messages
-	return m != nil && (len(m.channels)+len(m.withheld) > 0 || !m.inbox.isIdle() || m.settlementTimer != nil || m.delayedEventCount > 0)
+	return m != nil && (len(m.channels) > 0 || !m.inbox.isIdle() || m.settlementTimer != nil || m.delayedEventCount > 0)
 }
 
 // queueMessageEvent calls done with the outcome after the turn, which has not committed then. The caller calls runTurns.
@@ -156,6 +154,6 @@ func (r *room) dropMessages(detach protocol.Detach) {
 		for _, c := range m.channels {
 			c.ReleaseBudget()
 		}
-		m.channels, m.withheld = nil, nil
+		m.channels = nil
 	}
 }
