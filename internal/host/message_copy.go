@@ -39,9 +39,11 @@ type incomingCopy struct {
 	timeout          env.Timer
 	isReading        bool
 	uncommittedCount int
-	// sourceRoute leads to the source's host, and migrationAttempt is the last delivery on it.
+	// sourceRoute leads to the source's host, and migrationAttempt is the last delivery to its peer, or zero.
 	sourceRoute      messageRoute
 	migrationAttempt uint64
+	// hasAskedLocalHost says that sourceRoute has led to a host of release 0.6.0, and this host was asked instead.
+	hasAskedLocalHost bool
 	// callbacks run once the copy has ended.
 	callbacks []func()
 }
@@ -136,11 +138,27 @@ func (c *incomingCopy) queuePart(part *app.CopyPart) {
 	})
 }
 
+// requestSourceMigration never waits for a host of release 0.6.0, which would not reply. This host takes
+// the source instead, and the copy fails if it cannot.
 func (c *incomingCopy) requestSourceMigration() {
 	r, h, request := c.room, c.room.host, c.inbound.Message.Copy
+	c.migrationAttempt = 0
 	if c.sourceRoute.peer = h.routeMessages(&c.sourceRoute); c.sourceRoute.peer == nil {
 		c.requestRetry()
 		return
+	}
+	if l, self := c.sourceRoute.peer.link, h.agent.Self(); l != nil && h.agent.View().Format < protocol.Format7 {
+		switch {
+		case !l.IsEstablished():
+			c.repeatSourceMigration()
+			return
+		case l.GetPeerFormat() >= protocol.Format7:
+		case c.hasAskedLocalHost || self == nil:
+			c.rejectSource("its host runs release 0.6.0")
+			return
+		default:
+			c.hasAskedLocalHost, c.sourceRoute.peer = true, h.getMessagePeer(self)
+		}
 	}
 	delivery := &protocol.MessageDelivery{
 		Message: protocol.RoomMessage{Sender: r.id, Receiver: request.Source, ReceiverPath: request.SourcePath},
@@ -157,18 +175,31 @@ func (c *incomingCopy) handleReply(peer *messagePeer, _ *protocol.RoomMessage, r
 	c.room.host.updateRoute(&c.sourceRoute, peer, reply)
 	switch reply.Status {
 	case protocol.MessageRejected:
-		c.isReading = false
-		c.queuePart(&app.CopyPart{SourceFailure: reply.Reason, IsLast: true})
-		c.room.runTurns()
-	case protocol.MessageRefused: // The next attempt would ask the same host.
-		c.room.host.loop.AfterFunc(refusedSourceDelay, func() {
-			if c.isActive() {
-				c.requestSourceMigration()
-			}
-		})
-	default: // The next attempt finds the source migrated, or knows its owner.
+		c.rejectSource(reply.Reason)
+	case protocol.MessageRefused, protocol.MessageRedirected: // The next attempt could ask the same host.
+		c.repeatSourceMigration()
+	default: // The next attempt finds the source migrated.
 		c.requestRetry()
 	}
+}
+
+func (c *incomingCopy) repeatSourceMigration() {
+	c.room.host.loop.AfterFunc(refusedSourceDelay, func() {
+		if c.isActive() {
+			c.requestSourceMigration()
+		}
+	})
+}
+
+// rejectSource fails the copy with reason. It may be called during the effects of a turn.
+func (c *incomingCopy) rejectSource(reason string) {
+	c.isReading = false
+	c.room.host.loop.Defer(func() {
+		if c.isActive() {
+			c.queuePart(&app.CopyPart{SourceFailure: reason, IsLast: true})
+			c.room.runTurns()
+		}
+	})
 }
 
 // handleTimeout lets the target's turns take any time, but frees the snapshot and the host's slot while its shard is blocked.
@@ -202,7 +233,7 @@ func (r *room) endCopy() {
 		r.messages.inbox.copy = nil
 		r.host.messages.copyCount--
 		if peer := c.sourceRoute.peer; peer != nil {
-			delete(peer.transmissions, c.migrationAttempt) // A host of release 0.6.0 never replies.
+			delete(peer.transmissions, c.migrationAttempt)
 		}
 		r.host.loop.Defer(func() { // A batch's effects may not be complete yet.
 			for _, callback := range c.callbacks {

@@ -34,7 +34,7 @@ const (
 
 // SourceMigration is a delivery from the target of a copy to its source. It runs no handler and leaves no receipt, but migrates
 // the objects on its ReceiverPath to at least SourceSchema. The reply is [MessageHandled] once that has committed, or [MessageRejected].
-// Release 0.6.0 skips this type, so the copy waits until the source has been used, or has an upgraded host.
+// Release 0.6.0 skips this type, so it is sent only to a host that reads [Format7].
 type SourceMigration struct{ MessageDelivery }
 
 func (*SourceMigration) Type() MessageType { return TypeSourceMigration }
