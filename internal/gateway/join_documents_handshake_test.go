@@ -90,6 +90,18 @@ func TestCloseMessageWithinAHandshakeIsProbed(t *testing.T) {
 	}
 }
 
+// Version 2 ignores the probe. It omits its token from a further handshake, because it considers itself authenticated.
+func TestSyncStep2AfterAProbeMakesTheConnectionReconnect(t *testing.T) {
+	c := startDocumentCluster(t, Config{})
+	client := c.openDocuments(2, false)
+	client.sendProviderMessage("1", closeNotice)
+	client.sendProviderMessage("1", syncStep2, "")
+	client.sendProviderMessage("1", syncStep1, "")
+	c.RunFor(4 * time.Second)
+	require.True(t, client.isClosed())
+	c.expectClose(client, protocol.CloseTryAgainLater, "needs a new handshake")
+}
+
 func TestProviderThatNeverBeginsAHandshakeMakesTheConnectionReconnect(t *testing.T) {
 	c := startDocumentCluster(t, Config{})
 	client := c.openDocuments(1, false)

@@ -174,6 +174,8 @@ func (c *Connection) continueHandshake(p *provider, body []byte) destination {
 		return destination{route: c.completeHandshake(p)}
 	case isSyncStep1(body) && p.state == providerNew:
 		c.setProviderState(p, providerTokenFailed)
+	case IsSyncStep2(body) && p.state == providerNew && c.hasProbed: // It has answered the room of a detached route, and may ignore the probe.
+		c.setProviderState(p, providerNeedsHandshake)
 	case hasType(body, typeStateless) && !isNotified:
 		return destination{buffer: &p.statelessMessages}
 	case hasType(body, typeStateless):
