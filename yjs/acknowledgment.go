@@ -142,9 +142,22 @@ func (c client) classifyUpdate(changes update.Update, documentVector update.Stat
 	return countingUnknownBatch
 }
 
+// mayConfirmOfflineEdits reports whether the acknowledgment of the stored changes must wait for the SyncStep2 of c.
+// Changes by a client outside its aheadVector can be from the queue of a destroyed provider. c has then counted only that
+// SyncStep2, so the acknowledgment would confirm the operations of aheadVector, which the document may lack.
+func (d *document) mayConfirmOfflineEdits(object roomd.Object, c client, changes update.Update) (bool, error) {
+	isByOtherClient := func(run update.Run) bool { return c.aheadVector[run.Client] == 0 }
+	if !c.awaitsSyncStep2 || c.counting != countingIncluded || !slices.ContainsFunc(changes.Runs, isByOtherClient) {
+		return false, nil
+	}
+	isCovered, err := d.coversAheadVector(object, c, update.Update{})
+	return !isCovered && err == nil, err
+}
+
 // acknowledgeUpdate answers a stored update. After an update with countingUnknown, the provider's number
 // is unknown too, so the stored SyncStep2 closes the socket, and the next handshake resets the number.
-func (c client) acknowledgeUpdate() error {
+// If isPremature is set, the answer follows the storing of the offline edits.
+func (c client) acknowledgeUpdate(isPremature bool) error {
 	if c.awaitsBatch && c.counting != countingSyncStep2 {
 		c.awaitsBatch = false
 		if err := ignoreClosedSocket(c.saveAttachment()); err != nil {
@@ -159,9 +172,9 @@ func (c client) acknowledgeUpdate() error {
 		return ignoreClosedSocket(c.saveAttachment())
 	case c.ambiguousCount > 0 && !c.awaitsSyncStep2:
 		return ignoreClosedSocket(c.Close(roomd.CloseTryAgainLater, recountReason))
-	case c.isDeferring():
+	case c.isDeferring(), isPremature:
 		c.deferredCount++
-		return c.saveAttachment()
+		return ignoreClosedSocket(c.saveAttachment())
 	case c.deferredCount > 0:
 		count := c.deferredCount + 1
 		c.deferredCount = 0

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/roomtest"
 	"github.com/mabrook-studio/roomd/yjs/internal/message"
 )
@@ -85,4 +86,36 @@ func TestDeferredEditDoesNotHinderTheEndOfItsSocket(t *testing.T) {
 		assert.False(t, author.IsOpen())
 		assert.Equal(t, emptyUpdate, string(fetchDocument(room)))
 	})
+}
+
+// The provider has an offline edit, which only its SyncStep2 stores. The queued Close message of its predecessor can precede that.
+func TestQueuedEditOfAnEarlierProviderDoesNotConfirmOfflineEdits(t *testing.T) {
+	room := roomtest.New(t, documentType)
+	successor := connectProvider(t, room.Connect(), hocuspocus, decodeUpdate(t, encodeInsertion(2, 0, "offline")))
+	successor.Receive()
+	successor.sendMessage(message.Update, encodeInsertion(1, 0, "queued"))
+	assert.Empty(t, successor.handleMessages())
+	assert.Contains(t, string(fetchCopy(room)), "queued")
+}
+
+// A provider that loads a stored copy has a new client ID, so its edits in the handshake look like those of a predecessor.
+func TestEditInTheHandshakeIsAcknowledgedWithTheOfflineEdits(t *testing.T) {
+	room := roomtest.New(t, documentType)
+	author := connectProvider(t, room.Connect(), hocuspocus, decodeUpdate(t, encodeInsertion(2, 0, "offline")))
+	author.sendUpdate(encodeInsertion(1, 0, "a"))
+	room.Crash()
+	assert.Equal(t, []message.Type{message.UpdateStored, message.UpdateStored}, author.handleMessages())
+}
+
+// journal/bugs/hocuspocus-queued-edit-confirms-successor.md
+func TestProviderGetsTheQueuedEditsOfAnEarlierProvider(t *testing.T) {
+	const failure = "the provider lacks an edit that the room has stored"
+	if knownissue.ExpectFailure(t, failure) {
+		return
+	}
+	room := roomtest.New(t, documentType)
+	successor := connectProvider(t, room.Connect(), hocuspocus)
+	successor.sendMessage(message.Update, encodeInsertion(1, 0, "queued"))
+	successor.handleMessages()
+	require.Equal(t, syncProvider(t, room.Connect(), yWebsocket).getClock(1), successor.getClock(1), failure)
 }

@@ -104,7 +104,11 @@ func (d *document) finishUpdate(object roomd.Object, author client, changes upda
 	if err := ignoreClosedSocket(d.scheduleRecount(object, author)); err != nil {
 		return err
 	}
-	if err := author.acknowledgeUpdate(); err != nil {
+	isPremature, err := d.mayConfirmOfflineEdits(object, author, changes)
+	if err != nil {
+		return ignoreClosedSocket(err)
+	}
+	if err := author.acknowledgeUpdate(isPremature); err != nil {
 		return err
 	}
 	return ignoreClosedSocket(d.requestDependencies(object, author.Socket, changes))
