@@ -7,7 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd"
+	"github.com/mabrook-studio/roomd/internal/lab/knownissue"
 	"github.com/mabrook-studio/roomd/yjs"
+	"github.com/mabrook-studio/roomd/yjs/internal/docstore"
 )
 
 func TestRestoreFromACopyRefusesEarlierClients(t *testing.T) {
@@ -61,4 +63,31 @@ func TestStaleCopyThatIsLoadedLateIsRefusedAfterRestoreFrom(t *testing.T) {
 			require.True(t, w.syncProvider(w.syncProvider().content).IsOpen())
 		})
 	}
+}
+
+// journal/bugs/yjs-stale-copy-undoes-restore-of-opened-version.md
+func TestStaleCopyIsRefusedAfterThePreviousReleaseRestoredAnOpenedVersion(t *testing.T) {
+	const failure = "the copy undid the restore"
+	if knownissue.ExpectFailure(t, failure) {
+		return
+	}
+	w := newWorkspace(t, yjs.Options{}, 0)
+	author := w.syncProvider()
+	author.sendUpdate(encodeInsertion(1, 0, "saved"))
+	saved := author.content
+	author.sendUpdate(encodeDeletion(1, 0, 5))
+	w.runTurn(func(document roomd.Object) { // The content has the earlier marker as it is in a copy, and the document has no marker yet.
+		for entry, err := range document.Storage().List(roomd.Range{}) {
+			require.NoError(t, err)
+			require.NoError(t, document.Storage().Delete(entry.Key))
+		}
+		store, err := docstore.Open(document.Storage(), false)
+		require.NoError(t, err)
+		require.NoError(t, store.Append(document.Storage(), saved))
+	})
+	w.Crash()
+	page := w.syncProvider()
+	require.True(t, page.IsOpen())
+	page.sendUpdate(author.content.Subtract(page.content).Encode())
+	require.Contains(t, string(fetchCopy(w.Room)), "saved", failure)
 }

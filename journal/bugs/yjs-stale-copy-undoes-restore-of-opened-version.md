@@ -10,4 +10,4 @@
 
 **Limit.** A document that 0.6.0 has restored this way keeps the deleted placeholder, and so do its current copies. Replacing it would give those 4410. Restoring the document again repairs it.
 
-**Test.** `TestStaleCopyThatIsLoadedLateIsRefusedAfterRestoreFrom`.
+**Tests.** `TestStaleCopyThatIsLoadedLateIsRefusedAfterRestoreFrom`. `TestStaleCopyIsRefusedAfterThePreviousReleaseRestoredAnOpenedVersion` is an expected failure.
