@@ -1,7 +1,8 @@
 // Duplicates a board and sends mentions in headless Chromium, against a real cluster.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { dragPointer, openPage, selectTools, submitText } from "./page-harness.js";
+import { openSocket } from "../../sdk/js/test/socket.js";
+import { GatewayProxy, cluster, createPage, dragPointer, openPage, selectTools, submitText } from "./page-harness.js";
 
 const waitUntilSaved = (page) => page.locator("#save-status", { hasText: "Saved" }).waitFor();
 
@@ -28,6 +29,44 @@ test("a duplicate has the board's shapes, checklist and chat, and is then indepe
   await page.locator("#chat .message").first().waitFor();
   assert.deepEqual(await page.locator("#chat .message p").allTextContents(), ["Hello"]);
   await page.close();
+});
+
+test("a duplicate that is requested during an outage has the unsaved changes", async (t) => {
+  const [page, proxy] = [await createPage(), new GatewayProxy()];
+  t.after(() => page.close());
+  await proxy.attachPage(page);
+  await openPage({ room: "team:outage" }, page);
+  proxy.startOutage();
+  await page.getByText("Reconnecting").waitFor();
+  await selectTools(page, "Pen");
+  for (const y of [300, 400]) await dragPointer(page, [[300, y], [350, y + 40], [400, y]]);
+  await submitText(page, "#document", "Book a room");
+  await submitText(page, "#chat", "Hello");
+  await page.getByRole("button", { name: "Duplicate board" }).click();
+  proxy.endOutage();
+
+  await page.getByRole("link", { name: "Open the duplicate" }).waitFor();
+  const duplicateId = new URLSearchParams(await page.getAttribute("#duplicate-link", "href")).get("room");
+  const { socket, events } = openSocket(t, cluster.listRoomUrls(`whiteboard/${duplicateId}`));
+  for (const object of ["checklist", "chat"]) await socket.send(JSON.stringify({ op: "get", id: 1, object }));
+  assert.deepEqual(events.message.map(({ data }) => Object.keys(JSON.parse(data).entries).length), [2, 1, 1]);
+});
+
+test("a board with a change that cannot be saved is not duplicated", async (t) => {
+  const page = await openPage({ room: "team:unsaved" });
+  t.after(() => page.close());
+  await submitText(page, "#document", "Book a room");
+  await waitUntilSaved(page);
+  await page.fill(".item textarea", "a ".repeat(25_001));
+  await page.getByRole("button", { name: "Duplicate board" }).click();
+  const notice = page.locator("#notice", { hasText: "duplicate" });
+  assert.equal(await notice.textContent(), "The board was not duplicated, because some changes are not saved.");
+
+  await page.fill(".item textarea", "Short");
+  await page.getByRole("button", { name: "Duplicate board" }).click();
+  await page.getByRole("link", { name: "Open the duplicate" }).click();
+  await page.waitForURL(/-copy-/);
+  assert.equal(await page.inputValue(".item textarea"), "Short");
 });
 
 test("mentions reach the inbox of a user who is absent or on another board of the team", async () => {

@@ -1,7 +1,10 @@
 import { buildBoardUrl, findElement, showNotice } from "./dom.js";
 
-/** The board chooses the ID of its duplicate, and reports when that is complete. */
-export function enableDuplication(room) {
+/**
+ * The board chooses the ID of its duplicate, and reports when that is complete. It copies only committed entries,
+ * so the request waits for the drafts of `replicas`.
+ */
+export function enableDuplication(room, replicas) {
   const button = findElement("#duplicate");
   const link = findElement("#duplicate-link");
   let pendingId;
@@ -13,6 +16,8 @@ export function enableDuplication(room) {
   };
   button.addEventListener("click", async () => {
     button.disabled = link.hidden = true;
+    const saveResults = await Promise.all(replicas.map((replica) => replica.waitUntilSaved()));
+    if (saveResults.includes(false)) return finishDuplication("The board was not duplicated, because some changes are not saved.");
     let hasReply = false;
     const onReply = ({ type, message, room: id }) => {
       hasReply = true;

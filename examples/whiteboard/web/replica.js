@@ -30,6 +30,8 @@ export class Replica {
   /** The lowest key of the pages that are loaded. */
   #firstKey;
   #sendTimer;
+  /** Resolved once there is no draft, or one has an error. */
+  #pendingSave;
 
   onChange = () => {};
   onPage = () => {};
@@ -81,6 +83,13 @@ export class Replica {
 
   deleteEntry(key) {
     this.#editDraft(key, (draft) => (draft.isDeleted = true));
+  }
+
+  /** Resolves to true once no draft remains, or to false once a draft cannot be saved. It waits through outages. */
+  waitUntilSaved() {
+    const { promise } = (this.#pendingSave ??= Promise.withResolvers());
+    this.#sendDrafts();
+    return promise;
   }
 
   retryDrafts() {
@@ -173,6 +182,10 @@ export class Replica {
   #sendDrafts() {
     for (const [key, draft] of this.#drafts) {
       if (!this.#pendingSnapshot && !draft.isInFlight && !draft.error) this.#sendDraft(key, draft);
+    }
+    if (this.#pendingSave && (this.#drafts.size === 0 || this.listDrafts().some(({ error }) => error))) {
+      this.#pendingSave.resolve(this.#drafts.size === 0);
+      this.#pendingSave = undefined;
     }
     this.onDraftsChange();
   }
