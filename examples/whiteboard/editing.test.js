@@ -565,3 +565,15 @@ test("a note grows to show its text, and marks the overflow of a very long one",
   assert.ok((await measureNote("some words ".repeat(100))) > 0);
   await waitUntil(hasOverflowMark);
 });
+
+test("a double click dismisses one alert with unsaved text", async (t) => {
+  const { local, proxy, sendCommand, startOutage } = await openBoard(t, "");
+  await startOutage();
+  for (const selector of [NOTE, ITEM]) await typeText(local, selector, [0], "unsaved");
+  for (const object of ["", "checklist"]) await sendCommand({ op: "delete", object, key: "k" });
+  proxy.endOutage();
+  const buttons = local.locator("#alerts .discarded button");
+  await buttons.nth(1).waitFor();
+  await buttons.first().dblclick();
+  assert.equal(await buttons.count(), 1);
+});

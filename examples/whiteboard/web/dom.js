@@ -18,6 +18,16 @@ export function buildBoardUrl(id) {
   return `?${parameters}`;
 }
 
+/**
+ * Calls `onClick` with each clicked button in `container`, whose row it may remove. The second click of a double click
+ * is ignored, because it would hit the next row, which has moved under the pointer.
+ */
+export function handleRemovalClick(container, onClick) {
+  container.addEventListener("click", ({ target, detail: clickCount }) => {
+    if (target.matches("button") && clickCount <= 1) onClick(target);
+  });
+}
+
 export function handleSubmit(form, onText) {
   const [input] = form.elements;
   const editor = new TextEditor(input, (edit) => {

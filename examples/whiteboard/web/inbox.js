@@ -1,4 +1,4 @@
-import { bindEntries, buildBoardUrl, findElement } from "./dom.js";
+import { bindEntries, buildBoardUrl, findElement, findEntryKey, handleRemovalClick } from "./dom.js";
 import { hasFields, Replica } from "./replica.js";
 
 // ../mention.go has the same limits, and the same rule for the ID of an inbox.
@@ -31,7 +31,5 @@ export function showInbox(inbox, handle) {
       element.querySelector("p").textContent = text;
     },
   });
-  list.addEventListener("click", ({ target }) => {
-    if (target.matches("button")) mentions.deleteEntry(target.closest(".mention").dataset.key);
-  });
+  handleRemovalClick(list, (button) => mentions.deleteEntry(findEntryKey(button)));
 }

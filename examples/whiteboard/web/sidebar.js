@@ -1,4 +1,4 @@
-import { bindEntries, findElement, findEntryKey, handleSubmit } from "./dom.js";
+import { bindEntries, findElement, findEntryKey, handleRemovalClick, handleSubmit } from "./dom.js";
 import { listMentions } from "./inbox.js";
 import { hasFields } from "./replica.js";
 
@@ -35,9 +35,6 @@ export function showDocument(items) {
   list.addEventListener("keydown", (event) => {
     if (event.key === "Enter" && !event.isComposing && event.target.matches("textarea")) event.preventDefault(); // An item only wraps.
   });
-  list.addEventListener("click", ({ target, detail: clickCount }) => {
-    // The second click of a double click would hit the next item, which has moved under the pointer.
-    if (target.matches("button") && clickCount <= 1) items.deleteEntry(findEntryKey(target));
-  });
+  handleRemovalClick(list, (button) => items.deleteEntry(findEntryKey(button)));
   handleSubmit(findElement("#document form"), (text) => items.createEntry({ isDone: false, text }));
 }

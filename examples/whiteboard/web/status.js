@@ -1,4 +1,4 @@
-import { cloneTemplate, findElement } from "./dom.js";
+import { cloneTemplate, findElement, handleRemovalClick } from "./dom.js";
 
 /** How long changes may wait for an answer before the page reports that. */
 const RESPONSE_TIMEOUT_MS = 3000;
@@ -62,5 +62,5 @@ export function showSaveStatus(room, replicas) {
 function showDiscardedText(text) {
   const alert = findElement("#alerts").appendChild(cloneTemplate(".discarded"));
   alert.querySelector("q").textContent = text;
-  alert.querySelector("button").addEventListener("click", () => alert.remove());
+  handleRemovalClick(alert, () => alert.remove());
 }
