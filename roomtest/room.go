@@ -247,7 +247,9 @@ func (r *Room) runTurn(event app.Event) *app.Effects {
 	}
 	for _, output := range effects.Outputs {
 		for _, departures := range app.TakeTagRemoval(&output, r.encodeScope) {
-			r.runEvent(departures)
+			for !departures.IsEmpty() {
+				r.runEvent(departures.TakeEvent())
+			}
 		}
 		if last := r.presence[output.Socket]; last != nil && output.Kind == protocol.OutputClearPresence {
 			delete(r.presence, output.Socket)

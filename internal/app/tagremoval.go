@@ -49,9 +49,27 @@ func EncodeDepartedValues(values []protocol.PresenceValue) (payloads [][]byte) {
 	return payloads
 }
 
-// TakeTagRemoval returns the events that must follow an OutputSetTags, and removes its Payload.
+// TagDepartures is the sequence of events for one socket and one [RemovedScope]. The sockets of a scope share its payloads.
+type TagDepartures struct {
+	object       string
+	origin       protocol.SocketKey
+	originStream protocol.StreamID
+	payloads     [][]byte
+}
+
+// IsEmpty reports whether TakeEvent has returned all events.
+func (d *TagDepartures) IsEmpty() bool { return len(d.payloads) == 0 }
+
+// TakeEvent removes the first event. d must not be empty.
+func (d *TagDepartures) TakeEvent() Event {
+	input := protocol.Event{Socket: d.origin.ID, Payload: d.payloads[0]}
+	d.payloads = d.payloads[1:]
+	return Event{Kind: EventDeparture, Object: d.object, Gateway: d.origin.Gateway, Stream: d.originStream, Input: input}
+}
+
+// TakeTagRemoval returns the sequences of events that must follow an OutputSetTags, and removes its Payload.
 // encodeScope returns the result of [EncodeDepartedValues] for the values of a scope.
-func TakeTagRemoval(output *protocol.Output, encodeScope func(scope string) [][]byte) (events []Event) {
+func TakeTagRemoval(output *protocol.Output, encodeScope func(scope string) [][]byte) (sequences []TagDepartures) {
 	if output.Kind != protocol.OutputSetTags || len(output.Payload) == 0 {
 		return nil
 	}
@@ -59,12 +77,9 @@ func TakeTagRemoval(output *protocol.Output, encodeScope func(scope string) [][]
 	_ = wire.Decode(output.Payload, &removal) // The engine of this build has encoded it.
 	output.Payload = nil
 	for _, removed := range removal.Scopes {
-		for _, payload := range encodeScope(removed.Scope) {
-			events = append(events, Event{
-				Kind: EventDeparture, Object: removed.Object,
-				Gateway: removal.Origin.Gateway, Stream: removal.OriginStream, Input: protocol.Event{Socket: removal.Origin.ID, Payload: payload},
-			})
-		}
+		sequences = append(sequences, TagDepartures{
+			object: removed.Object, origin: removal.Origin, originStream: removal.OriginStream, payloads: encodeScope(removed.Scope),
+		})
 	}
-	return events
+	return sequences
 }

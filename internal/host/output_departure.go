@@ -35,8 +35,23 @@ func (r *room) queueTagDepartures(outputs []protocol.Output, payloadsByScope map
 		}
 		return payloads
 	}
-	for _, event := range app.TakeTagRemoval(&outputs[len(outputs)-1], encodeScope) {
-		r.queueEvent(nil, event)
+	for _, departures := range app.TakeTagRemoval(&outputs[len(outputs)-1], encodeScope) {
+		r.queueNextTagDeparture(&departures)
+	}
+}
+
+// queueNextTagDeparture keeps one event of departures in the queue. Suppose that one turn removes a tag from 5,000 sockets with
+// a value each. Creating their 395,000 events at once would block the host's loop until the host is evicted.
+func (r *room) queueNextTagDeparture(departures *app.TagDepartures) {
+	if departures != nil && !departures.IsEmpty() {
+		r.queueEvent(nil, departures.TakeEvent()).RemainingDepartures = departures
+	}
+}
+
+// continueTagDepartures takes the events that have run.
+func (r *room) continueTagDepartures(events []*queuedEvent) {
+	for _, event := range events {
+		r.queueNextTagDeparture(event.RemainingDepartures)
 	}
 }
 

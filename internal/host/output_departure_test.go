@@ -2,6 +2,7 @@ package host
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/mabrook-studio/roomd/internal/app"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+	"github.com/mabrook-studio/roomd/internal/protocol/wire"
 )
 
 // departureApplication adds departures to the counter. Each is a broadcast of "left", or "replaced", and the socket's last value.
@@ -147,4 +149,59 @@ func TestOnlyTheFirstDepartureOfASocketIsNoReplacement(t *testing.T) {
 	s.requestDepartures(newRequest(7, 2), afterDiscard)
 	c.RunFor(time.Second)
 	require.Equal(t, []string{"left 1", "replaced 2", "replaced 3"}, s.listBroadcastPayloads())
+}
+
+// tagRemovalApplication removes the scope "editor" from sockets 1 to socketCount at the frame "demote", after it has set valueCount values in that scope.
+type tagRemovalApplication struct {
+	*testApplication
+	socketCount, valueCount int
+	// recordDepartures gets the event of each turn for a tag removal.
+	recordDepartures func(*app.Event)
+}
+
+func (a tagRemovalApplication) NewRoom(config app.RoomConfig) app.Room {
+	return tagRemovalRoom{a.testApplication.NewRoom(config), a}
+}
+
+type tagRemovalRoom struct {
+	app.Room
+	application tagRemovalApplication
+}
+
+func (r tagRemovalRoom) RunTurn(event *app.Event, effects *app.Effects) error {
+	getSocket := func(index int) protocol.SocketKey {
+		return protocol.SocketKey{Gateway: event.Gateway, ID: protocol.SocketID(1 + index)}
+	}
+	switch {
+	case event.Kind == app.EventDeparture:
+		r.application.recordDepartures(event)
+	case string(event.Input.Payload) == "demote":
+		for index := range r.application.valueCount {
+			effects.Presence = append(effects.Presence, protocol.PresenceValue{Source: getSocket(index), Version: event.Seq, Scope: "editor", Payload: []byte("1")})
+		}
+		for index := range r.application.socketCount {
+			removal := app.TagRemoval{Origin: getSocket(index), Scopes: []app.RemovedScope{{Scope: "editor"}}}
+			effects.Outputs = append(effects.Outputs, protocol.Output{Kind: protocol.OutputSetTags, Socket: removal.Origin, Payload: wire.Append(nil, &removal)})
+		}
+	default:
+		return r.Room.RunTurn(event, effects)
+	}
+	return nil
+}
+
+func TestTagRemovalQueuesOneEventPerSocketAndDeliversAllDepartures(t *testing.T) {
+	const socketCount, valueCount = 20, 1000
+	c := newCluster(t)
+	owner := c.addHost(Config{})
+	departureCounts, maxQueueLength := map[protocol.SocketID]int{}, 0
+	owner.config.Application = tagRemovalApplication{owner.application, socketCount, valueCount, func(event *app.Event) {
+		var values app.DepartedValues
+		_ = wire.Decode(event.Input.Payload, &values)
+		departureCounts[event.Input.Socket] += len(values)
+		maxQueueLength = max(maxQueueLength, owner.roomsByID[testRoom].activity.queue.Len())
+	}}
+	c.addGateway().join(testRoom, owner).commit("demote")
+	c.RunFor(time.Second)
+	require.LessOrEqual(t, maxQueueLength, socketCount)
+	require.Equal(t, slices.Repeat([]int{valueCount}, socketCount), slices.Collect(maps.Values(departureCounts)))
 }

@@ -17,7 +17,7 @@ type (
 )
 
 // queueEvent adds an event of s, or of the room itself if s is nil. The caller then calls runTurns.
-func (r *room) queueEvent(s *stream, event app.Event) {
+func (r *room) queueEvent(s *stream, event app.Event) *queuedEvent {
 	a := r.ensureActivity()
 	sender := &a.ownSender
 	if s != nil {
@@ -34,6 +34,7 @@ func (r *room) queueEvent(s *stream, event app.Event) {
 		// The sockets of a restored backup all close before any other event.
 		queued.IsExclusive = s.getState().TrimmedSeq == protocol.RevokedSeq
 	}
+	return queued
 }
 
 // chargeTurns takes the durations of the turns of the batch's first events.

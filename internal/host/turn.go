@@ -189,6 +189,7 @@ func (r *room) addToCommit(effects *app.Effects, events []*queuedEvent) {
 	}
 	r.recordQueries(events, effects)
 	r.applyMessageEffects(&effects.Messages, events)
+	r.continueTagDepartures(events)
 	a.queue.RemoveEvents(eventCount, h.loop.Now())
 	r.applyPresence(effects)
 	// A task needs its instance from the turn that starts it until the turn that takes its result.

@@ -19,6 +19,8 @@ type Event[S any] struct {
 	IsRepeated bool
 	// IsExclusive marks a stream's end that no later event may overtake.
 	IsExclusive bool
+	// RemainingDepartures has the events that are queued after this one has run, or is nil.
+	RemainingDepartures *app.TagDepartures
 
 	sender *Sender[S]
 	next   *Event[S] // in the FIFO of sender, or in a Pool
