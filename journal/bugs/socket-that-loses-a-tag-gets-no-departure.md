@@ -11,4 +11,11 @@
 It stays open for a removal during a handoff: those turns are not stored, and a new owner may not have the values yet. Deriving departures from values that arrive later would disclose them.
 Closing the socket instead would close sockets in each deploy of an application that often changes tags. An exact fix needs requests from the gateway for one recipient.
 
-**Test.** `TestSocketThatLosesATagGetsTheDeparturesOfItsValues`. `TestSocketThatLosesATagDuringAHandoffGetsItsDepartures` is an expected failure.
+A model tester showed two more cases without any fault. No fix of them was tried.
+
+- The host lists the values at the removal's turn, but the gateway applies the removal only after its commit. A peer's first value in between reaches the socket, and has no departure.
+  With the value 1 ms after the request, that happened in 21 of 40 rooms. The same requests from the gateway would fix it.
+- If a socket's relay gets another tag, its next value replaces the one with the earlier tag. That tag's sockets get neither it nor the departure. Release 0.6.0 does the same.
+
+**Test.** `TestSocketThatLosesATagGetsTheDeparturesOfItsValues`. These are expected failures: `TestSocketThatLosesATagDuringAHandoffGetsItsDepartures`,
+`TestSocketThatLosesATagGetsTheDepartureOfAFirstValueThatOvertakesTheRemoval` and `TestValueThatGetsAnotherTagHasADepartureForItsEarlierRecipients`.
