@@ -20,13 +20,15 @@ const (
 	handoffTimeoutReason = "handoff timeout"
 	// crossingTime is how long after a handoff's end a request without the echo of the epoch message still has the handoff's limit.
 	crossingTime = 500 * time.Millisecond
+	// maxNoticeDelay is how long after a change of epoch a wait may last that had passed the handoff's limit as a stall.
+	maxNoticeDelay = 500 * time.Millisecond
 	// maxPathEvents bounds the records about its path that a socket keeps.
 	maxPathEvents = 10
 	// maxSharedDelays covers a wait of 16 s, at four records per second.
 	maxSharedDelays = 64
 )
 
-// epochStart is the first receipt of a frame of epoch by any socket.
+// epochStart is the first receipt of a frame or of the epoch message of epoch by any socket.
 type epochStart struct {
 	epoch protocol.Epoch
 	time  time.Duration
@@ -38,7 +40,7 @@ func (r *Room) observeEpoch(record *Record) {
 	}
 }
 
-// findSupersessionTime returns when any socket first received a frame of an epoch above epoch, or never.
+// findSupersessionTime returns when any socket first learned of an epoch above epoch, or never.
 func (r *Room) findSupersessionTime(epoch protocol.Epoch) time.Duration {
 	index, _ := slices.BinarySearchFunc(r.epochStarts, epoch+1, func(start epochStart, next protocol.Epoch) int {
 		return cmp.Compare(start.epoch, next)
@@ -133,16 +135,6 @@ func (s *socket) findSettledEpoch(cause *Record, waitStart time.Duration) protoc
 		}
 	}
 	return epoch
-}
-
-// findNextHandoffEnd returns when s was first told of an epoch above epoch, or never.
-func (s *socket) findNextHandoffEnd(epoch protocol.Epoch) time.Duration {
-	for _, end := range s.handoffEnds {
-		if end.epoch > epoch {
-			return end.time
-		}
-	}
-	return never
 }
 
 // findDueUpdate returns the first frame with the version that s must receive next, or nil.
@@ -241,8 +233,8 @@ func (r *Room) checkPause(s *socket, record *Record) {
 	handoffStart := pauseStart
 	settledEpoch := s.findSettledEpoch(cause, pauseStart)
 	if record.Epoch <= settledEpoch && !strings.HasPrefix(record.Detail, handoffTimeoutReason) {
-		// The pause may have begun as a stall of the old owner, during which the socket need not close.
-		handoffStart = max(pauseStart, min(r.findSupersessionTime(settledEpoch), s.findNextHandoffEnd(settledEpoch)))
+		// The pause may have begun as a stall of the old owner, during which the socket need not close. The handoff adds only maxNoticeDelay to that.
+		handoffStart = max(pauseStart, r.findSupersessionTime(settledEpoch)+(maxNoticeDelay-protocol.HandoffDeadline))
 	}
 	// A handoff ends with a frame's first bytes, provided that the rest keeps arriving.
 	checkWait("long-handoff", "of a handoff without a frame that was due", handoffStart, record.Time-record.TransferDuration, record.RecorderStall, r.options.MaxHandoffPause)
@@ -254,6 +246,6 @@ func (r *Room) checkPause(s *socket, record *Record) {
 		cause = r.findDueUpdate(s)
 	}
 	if cause != nil {
-		checkWait("long-lag", "after a frame became due", max(r.getDueTime(cause), s.joinTime, s.transferTime), record.Time, s.backlogStall, max(r.options.MaxPause, minLagLimit))
+		checkWait("long-lag", "after a frame became due", max(r.getDueTime(cause), s.joinTime, s.resumeTime), record.Time, s.backlogStall, max(r.options.MaxPause, minLagLimit))
 	}
 }

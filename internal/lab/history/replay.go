@@ -20,7 +20,8 @@ func (r *Room) observeResume(s *socket, record *Record) {
 	if leave := s.peer.firstLeave; leave != nil {
 		r.reportViolation(Delivery, "resume-after-leave", "a socket continued after its peers were told of its close", leave, record)
 	}
-	s.isSuspended, s.gateway, s.transferTime = false, record.Detail, record.Time
+	s.isSuspended, s.gateway = false, record.Detail
+	s.transferTime, s.resumeTime = record.Time, record.Time
 	s.isResuming, s.pathDowntime, s.inputDelays = true, nil, nil
 	s.observePathEvent(record)
 	if record.ID == 0 {

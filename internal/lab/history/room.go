@@ -142,6 +142,7 @@ func (r *Room) dispatchRecord(record *Record) *Edit {
 	case kind == KindHandoffEnd:
 		r.finishResume(s, record)
 		s.observeHandoffEnd(record)
+		r.observeEpoch(record)
 	case kind == KindArrival:
 		s.observeArrival(record)
 	case kind == KindConnectionEnd || kind == KindTransfer:

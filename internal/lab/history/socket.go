@@ -15,8 +15,10 @@ type socket struct {
 	isSlowReader bool
 	isSuspended  bool
 	gateway      string
-	// transferTime is that of the latest step of a transfer, from which all waits count anew, or zero.
+	// transferTime is that of the latest step of a transfer, from which pauses count anew, or zero.
 	transferTime time.Duration
+	// resumeTime is that of the latest [KindResume], or zero. Only that restarts the total wait for a frame, because it follows a close.
+	resumeTime time.Duration
 	// isResuming lasts from a [KindResume] until the [KindHandoffEnd] that reports the epoch of its welcome.
 	isResuming bool
 	// connectionEnd is the [KindConnectionEnd] that no [KindTransfer] has followed yet, or nil.

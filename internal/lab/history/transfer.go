@@ -8,6 +8,7 @@ import (
 // Each gateway enforces the time limits for the frames that it has read, and a client resends its frames after a transfer.
 // A wait across a transfer therefore has three parts, which are checked apart: up to the old gateway's
 // last message, from there to the switch, which has the limit of a handoff, and on the new gateway.
+// Their sum has the limit of any frame, however many transfers there are.
 
 func (r *Room) observeTransfer(s *socket, record *Record) {
 	if !s.hasJoined() && record.Kind == KindTransfer {

@@ -1,12 +1,13 @@
 package history
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 )
 
-func TestTransferKeepsEveryRuleAndRestartsTheTimeLimits(t *testing.T) {
+func TestTransferKeepsEveryRuleAndLimitsTheTotalWait(t *testing.T) {
 	const (
 		edit     = "join 1; join 2; put 1 id=1 key=a value=1; "
 		transfer = "connection-end 1; transfer 1; "
@@ -14,7 +15,9 @@ func TestTransferKeepsEveryRuleAndRestartsTheTimeLimits(t *testing.T) {
 	)
 	for script, rule := range map[string]string{
 		edit + transfer + ack: "",
-		edit + "wait 9s; connection-end 1; wait 1900ms; transfer 1; wait 1900ms; " + ack:        "",
+		edit + "wait 6s; connection-end 1; wait 1900ms; transfer 1; wait 1900ms; " + ack:        "",
+		edit + "wait 9s; connection-end 1; wait 1900ms; transfer 1; wait 1900ms; " + ack:        "long-lag",
+		edit + strings.Repeat("wait 2s; "+transfer, 6) + "ack 1 id=1 version=1":                 "long-lag",
 		edit + "wait 11s; " + transfer + ack:                                                    "long-pause",
 		edit + "connection-end 1; wait 3s; transfer 1; " + ack:                                  "long-transfer",
 		edit + "connection-end 1; wait 3s; close 1 code=1006":                                   "long-transfer",
