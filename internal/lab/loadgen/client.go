@@ -293,7 +293,9 @@ func (c *client) replaceSession() {
 		return
 	}
 	c.behaviorTimer.Reset(c.drawSessionDuration())
-	if c.hasJoined() && !c.isBlocked { // leaving would hide the frames that are late
+	socket, isWhiteboard := c.socket.(*whiteboardSocket)
+	mayResend := isWhiteboard && socket.transfer != nil && c.unansweredCount > 0
+	if c.hasJoined() && !c.isBlocked && !mayResend { // leaving would hide the frames that are late
 		c.observeRecord(&history.Record{Kind: history.KindDisconnect})
 		c.socket.Close()
 		c.forgetSocket()
