@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -24,6 +25,9 @@ func (d *draft) updateDegradedMembers(role protocol.Role) (hasDegraded bool) {
 	for _, p := range members {
 		switch isDegraded := slices.Contains(selected, p.ID) && d.findExclusiveRoomType(p) == nil; {
 		case isDegraded == d.hasState(p, protocol.MemberDegraded):
+			if !isDegraded && d.cluster.health.GetCondition(p.ID).IsFaulty {
+				d.logObstacle(p, "not degrading a slow node", cmp.Or(d.cluster.health.FindDegradationObstacle(role), obstacleFewOthers))
+			}
 		case isDegraded:
 			d.editListing(p).State, hasDegraded = protocol.MemberDegraded, true
 			d.config.Logger.Warn("a node is degraded", "node_id", p.ID, "reason", d.cluster.health.GetCondition(p.ID).Reason, "view", d.Version)
@@ -42,6 +46,9 @@ func (c *clusterState) describeFault(p *peer) string {
 	case p.hasState(protocol.MemberDegraded):
 		return fmt.Sprintf("%s %q is degraded, because %s", p.Role, p.ID, condition.Reason)
 	case p.hasState(protocol.MemberActive):
+		if obstacle := c.health.FindDegradationObstacle(p.Role); obstacle != "" {
+			return fmt.Sprintf("%s %q stays in service because %s, although %s", p.Role, p.ID, obstacle, condition.Reason)
+		}
 		return fmt.Sprintf("%s %q stays in service for lack of others, although %s", p.Role, p.ID, condition.Reason)
 	}
 	return ""

@@ -1,8 +1,18 @@
 package controller
 
 import (
+	"time"
+
 	"github.com/mabrook-studio/roomd/internal/controller/diagnosis"
 	"github.com/mabrook-studio/roomd/internal/protocol"
+)
+
+// obstacleLogInterval is the least time between two log records with the same node and obstacle.
+const obstacleLogInterval = 10 * time.Second
+
+const (
+	obstacleExclusiveType diagnosis.Obstacle = "no other host runs one of its room types"
+	obstacleFewOthers     diagnosis.Obstacle = "too few other nodes could take its work"
 )
 
 // evictionLabels has the metric label of each reason for an eviction.
@@ -24,7 +34,8 @@ func (d *draft) evictFailedMembers() {
 			continue
 		}
 		node := c.describeMember(p)
-		reason := c.health.FindEvictionReason(&node, &c.observer)
+		reason, obstacle := c.health.JudgeNode(&node, &c.observer)
+		d.logObstacle(p, "not evicting a node", obstacle)
 		if reason != "" {
 			d.evictMember(p, reason)
 		}
@@ -42,6 +53,7 @@ func (d *draft) evictFailedMembers() {
 // evictMember keeps a host that is still running if no other could run its rooms.
 func (d *draft) evictMember(p *peer, reason string) {
 	if diagnosis.IsStillRunning(reason) && d.findExclusiveRoomType(p) != nil {
+		d.logObstacle(p, "not evicting a node", obstacleExclusiveType)
 		return
 	}
 	node := d.cluster.describeMember(p)
@@ -51,4 +63,17 @@ func (d *draft) evictMember(p *peer, reason string) {
 	d.config.Logger.Warn("evicting a node", "node_id", p.ID, "reason", reason, "heartbeat_age", p.HeartbeatAge,
 		"link_delay", p.links.Typical.Delay, "work_delay", p.workDelay, "loss_permille", p.links.Typical.LossPermille,
 		"waiting_gateway_count", d.cluster.health.Latest.CountWitnesses(p.ID), "view", d.Version)
+}
+
+// logObstacle does nothing if obstacle is empty.
+func (d *draft) logObstacle(p *peer, message string, obstacle diagnosis.Obstacle) {
+	if obstacle == "" || d.cluster.uptime < p.nextObstacleLogTimes[obstacle] {
+		return
+	}
+	if p.nextObstacleLogTimes == nil {
+		p.nextObstacleLogTimes = map[diagnosis.Obstacle]time.Duration{}
+	}
+	p.nextObstacleLogTimes[obstacle] = d.cluster.uptime + obstacleLogInterval
+	d.config.Logger.Info(message, "node_id", p.ID, "rule", string(obstacle), "heartbeat_age", p.HeartbeatAge,
+		"waiting_gateway_count", d.cluster.health.Latest.CountWitnesses(p.ID))
 }

@@ -67,6 +67,8 @@ type peer struct {
 
 	diagnosis.Liveness
 	exit exitProbe
+	// nextObstacleLogTimes has values of clusterState.uptime.
+	nextObstacleLogTimes map[diagnosis.Obstacle]time.Duration
 	// drainingFor is how long the peer has been alive and draining.
 	drainingFor time.Duration
 }

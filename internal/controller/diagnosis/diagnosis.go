@@ -100,6 +100,8 @@ type Diagnosis struct {
 	// queuedHosts has the hosts with rooms that show any sign of a queue.
 	queuedHosts map[protocol.NodeID]bool
 	gatewayLag  lagReports
+	// stallObstacle says why a host that several gateways wait for is not in StalledNodes.
+	stallObstacle Obstacle
 	// witnessCounts has, for each host, the healthy gateways whose link or event waits for it.
 	witnessCounts map[protocol.NodeID]int
 	// tentativeStalls has the hosts of StalledNodes that have few witnesses, or no sign of their own.

@@ -1,6 +1,7 @@
 package diagnosis
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/mabrook-studio/roomd/internal/controller/membership"
@@ -53,42 +54,61 @@ type Observer struct {
 
 // FindEvictionReason returns why node must leave the view now, or "". Stores are never evicted.
 func (t *Tracker) FindEvictionReason(node *Node, observer *Observer) string {
-	switch {
-	case node.Role == protocol.RoleHost && node.HasExited:
-		return ReasonExit
-	case node.Role == protocol.RoleStore || !observer.Stores.IsReliable():
-		return ""
-	case node.Role == protocol.RoleGateway:
-		return t.findGatewayFailure(node, observer)
-	case t.isHostTimedOut(node, observer):
-		return ReasonHeartbeatTimeout
-	case t.mayEvictAsStalled(node, observer.HostTimeout):
-		return ReasonStall
-	case t.hasCutOffLasted(node, observer.HostTimeout):
-		return t.Latest.CutOffHosts[node.ID]
-	}
-	return ""
+	reason, _ := t.JudgeNode(node, observer)
+	return reason
 }
 
-// isHostTimedOut disregards silence that can be the controller's own fault, unless a gateway misses the host too or it is draining.
-// While no other host can take its rooms, an eviction would only make the host lose them all if it resumes.
-func (t *Tracker) isHostTimedOut(host *Node, observer *Observer) bool {
-	timeout, isCorroborated := observer.HostTimeout, t.Latest.MissedNodes[host.ID] || host.IsDraining
+// JudgeNode returns the result of [Tracker.FindEvictionReason]. If that is "" despite evidence against a host, obstacle says why.
+func (t *Tracker) JudgeNode(node *Node, observer *Observer) (reason string, obstacle Obstacle) {
 	switch {
-	case !t.Latest.hasTakeoverTarget || !isCorroborated && !observer.Hosts.IsReliable():
-		return false
-	case observer.IsBeingRerouted && host.HeartbeatAge <= 2*observer.HostTimeout:
-		return false
-	case t.isSilenceExplainedBySurge(host):
-		return false
-	case t.mayBeOverloaded() && !t.hasStopped(host):
-		timeout = max(timeout, WidespreadFaultTimeout)
-	case t.Latest.isLostWithZone(host, timeout):
-		return true
-	case !isCorroborated && (host.Links.LostCount > 0 || host.HasRecentLoss || t.isSuspected(host.ID)):
-		timeout = max(timeout, SlowHostTimeout)
+	case node.Role == protocol.RoleHost && node.HasExited:
+		return ReasonExit, ""
+	case node.Role == protocol.RoleGateway && observer.Stores.IsReliable():
+		return t.findGatewayFailure(node, observer), ""
+	case node.Role == protocol.RoleGateway || node.Role == protocol.RoleStore:
+		return "", ""
 	}
-	return host.IsTimedOut(timeout, observer.HostTimeout)
+	silence, stall, cutOff := t.judgeSilence(node, observer), t.judgeStall(node, observer.HostTimeout), t.judgeCutOff(node, observer.HostTimeout)
+	switch {
+	case silence.isDue:
+		reason = ReasonHeartbeatTimeout
+	case stall.isDue:
+		reason = ReasonStall
+	case cutOff.isDue:
+		reason = t.Latest.CutOffHosts[node.ID]
+	default:
+		return "", cmp.Or(stall.obstacle, silence.obstacle, cutOff.obstacle)
+	}
+	if !observer.Stores.IsReliable() {
+		return "", obstacleStoreContact
+	}
+	return reason, ""
+}
+
+// judgeSilence disregards silence that can be the controller's own fault, unless a gateway misses the host too or it is draining.
+// While no other host can take its rooms, an eviction would only make the host lose them all if it resumes.
+func (t *Tracker) judgeSilence(host *Node, observer *Observer) verdict {
+	timeout, isCorroborated := observer.HostTimeout, t.Latest.MissedNodes[host.ID] || host.IsDraining
+	obstacle := obstacleLateness
+	switch {
+	case host.HeartbeatAge <= timeout && !t.Latest.isLostWithZone(host, timeout):
+		return verdict{}
+	case !t.Latest.hasTakeoverTarget:
+		return verdict{obstacle: obstacleNoTarget}
+	case !isCorroborated && !observer.Hosts.IsReliable():
+		return verdict{obstacle: obstacleHostContact}
+	case observer.IsBeingRerouted && host.HeartbeatAge <= 2*observer.HostTimeout:
+		return verdict{obstacle: obstacleRerouting}
+	case t.isSilenceExplainedBySurge(host):
+		return verdict{obstacle: obstacleSurge}
+	case t.mayBeOverloaded() && !t.hasStopped(host):
+		timeout, obstacle = max(timeout, WidespreadFaultTimeout), obstacleOverload
+	case t.Latest.isLostWithZone(host, timeout):
+		return verdict{isDue: true}
+	case !isCorroborated && (host.Links.LostCount > 0 || host.HasRecentLoss || t.isSuspected(host.ID)):
+		timeout, obstacle = max(timeout, SlowHostTimeout), obstacleSlowHost
+	}
+	return decideVerdict(host.IsTimedOut(timeout, observer.HostTimeout), obstacle)
 }
 
 // hasStopped tells a host that has failed from an overloaded one, which usually still delivers bytes.
@@ -108,9 +128,9 @@ func (t *Tracker) isSilenceExplainedBySurge(host *Node) bool {
 	return host.cutOffDuration < min(host.expectedLateness, tentativeStallDelay)
 }
 
-// mayEvictAsStalled needs no budget for a degraded host, which has been charged already and whose rooms
+// judgeStall needs no budget for a degraded host, which has been charged already and whose rooms
 // must move anyway. During a surge, the other hosts get tentativeStallDelay to report that they have queues too.
-func (t *Tracker) mayEvictAsStalled(host *Node, timeout time.Duration) bool {
+func (t *Tracker) judgeStall(host *Node, timeout time.Duration) verdict {
 	requiredDuration := timeout - DefaultHostTimeout
 	mayHaveBacklog := t.backlog.isPossible() || t.isSilenceExplainedBySurge(host)
 	switch {
@@ -120,30 +140,42 @@ func (t *Tracker) mayEvictAsStalled(host *Node, timeout time.Duration) bool {
 		requiredDuration = max(requiredDuration, 0) + tentativeStallDelay
 	}
 	switch {
-	case !t.Latest.StalledNodes[host.ID] || host.stallDuration < requiredDuration:
-		return false
+	case !t.Latest.StalledNodes[host.ID] && t.Latest.gatewayLag.isBehind(host.ID):
+		return verdict{obstacle: t.Latest.stallObstacle}
+	case !t.Latest.StalledNodes[host.ID] || host.IsDegraded && !host.HasRooms:
+		return verdict{}
+	case host.stallDuration < requiredDuration:
+		return verdict{obstacle: obstacleShortEvidence}
 	case t.Latest.CountWitnesses(host.ID) == 0: // A takeover would pause clients that the host still serves in time.
-		return false
+		return verdict{obstacle: obstacleNoWitness}
 	case t.massJoin.explainsStall(host) && !t.hasStopped(host):
-		return false
+		return verdict{obstacle: obstacleMassJoin}
 	case host.IsDegraded:
-		return host.HasRooms
-	case (t.backlog.hosts[host.ID] || t.takeover.explainsQueues()) && !t.hasStopped(host):
-		return false
+		return verdict{isDue: true}
+	case t.backlog.hosts[host.ID] && !t.hasStopped(host):
+		return verdict{obstacle: obstacleBacklog}
+	case t.takeover.explainsQueues() && !t.hasStopped(host):
+		return verdict{obstacle: obstacleTakeover}
+	case !t.budget.allowsStallEviction(host.Machine):
+		return verdict{obstacle: obstacleBudget}
 	}
-	return t.budget.allowsStallEviction(host.Machine) && t.Latest.canReplaceStalledHosts()
+	return decideVerdict(t.Latest.canReplaceStalledHosts(), obstacleCapacity)
 }
 
-// hasCutOffLasted lets the other nodes report a failure that is not specific to host. It
+// judgeCutOff lets the other nodes report a failure that is not specific to host. It
 // allows for delays at either end, because an overloaded node answers late.
-func (t *Tracker) hasCutOffLasted(host *Node, timeout time.Duration) bool {
+func (t *Tracker) judgeCutOff(host *Node, timeout time.Duration) verdict {
 	switch {
 	case host.cutOffDuration == 0 || host.IsDegraded && !host.HasRooms:
-		return false
+		return verdict{}
 	case t.mayBeOverloaded() || t.IsPartitionWidespread():
-		return host.cutOffDuration >= WidespreadFaultTimeout && t.budget.allowsPacedEviction()
+		obstacle := obstacleWidespreadCuts
+		if t.mayBeOverloaded() {
+			obstacle = obstacleOverload
+		}
+		return decideVerdict(host.cutOffDuration >= WidespreadFaultTimeout && t.budget.allowsPacedEviction(), obstacle)
 	}
-	return host.cutOffDuration > timeout+host.expectedLateness+t.Latest.missedStoreLateness
+	return decideVerdict(host.cutOffDuration > timeout+host.expectedLateness+t.Latest.missedStoreLateness, obstacleShortEvidence)
 }
 
 // findGatewayFailure waits out the timeout even after an exit, because removing a gateway makes every room that it

@@ -63,9 +63,15 @@ const (
 func (d *Diagnosis) findStalledHosts(live liveNodes) {
 	d.gatewayLag = d.collectLagReports(live.byRole[protocol.RoleGateway], protocol.RoleHost)
 	d.witnessCounts = d.countHostWitnesses(live.byRole[protocol.RoleGateway])
-	if d.IsOverloaded || d.hasCommonCause(d.gatewayLag.findNodesBehind()) {
+	switch {
+	case d.IsOverloaded:
+		d.stallObstacle = obstacleOverload
+		return
+	case d.hasCommonCause(d.gatewayLag.findNodesBehind()):
+		d.stallObstacle = obstacleCommonCause
 		return
 	}
+	d.stallObstacle = obstacleFewWitnesses
 	laggingStoreCounts := d.countLaggingStores(live.byRole[protocol.RoleHost])
 	for _, host := range d.hosts {
 		if evidence := d.getStallEvidence(host, laggingStoreCounts[host.ID]); evidence != stallAbsent {

@@ -353,7 +353,7 @@ func (t *Tracker) SelectDegraded(role protocol.Role, candidates []Candidate) (se
 		h, isSilent := t.histories[id], t.Latest.silentStores[id]
 		isNeeded := t.overload.isSet || role == protocol.RoleGateway && !hasCapacity // An overload needs every node.
 		staysOut := h.isDegraded && (h.fault.isSet || !isNeeded)
-		if countsBySilence[isSilent] < getDegradedLimit(len(candidates)) && (hasCapacity && t.allowsDegradation(role) || staysOut) {
+		if countsBySilence[isSilent] < getDegradedLimit(len(candidates)) && (hasCapacity && t.FindDegradationObstacle(role) == "" || staysOut) {
 			selected = append(selected, id)
 			countsBySilence[isSilent]++
 		}
@@ -361,15 +361,21 @@ func (t *Tracker) SelectDegraded(role protocol.Role, candidates []Candidate) (se
 	return selected
 }
 
-// allowsDegradation reports whether the hosts can bear the loss of a further node of role. A store's leaderships move without them.
-func (t *Tracker) allowsDegradation(role protocol.Role) bool {
+// FindDegradationObstacle returns why the hosts cannot bear the loss of a further node of role, or "". A store's leaderships move without them.
+func (t *Tracker) FindDegradationObstacle(role protocol.Role) Obstacle {
 	switch {
 	case role == protocol.RoleStore:
-		return true
 	case t.overload.isSet || t.remainingRecoveryTime > 0:
-		return false
+		return obstacleOverload
+	case role == protocol.RoleGateway:
+	case t.backlog.isPossible():
+		return obstacleBacklog
+	case t.takeover.explainsQueues():
+		return obstacleTakeover
+	case !t.budget.allowsDegradation():
+		return obstacleBudget
 	}
-	return role == protocol.RoleGateway || !t.backlog.isPossible() && !t.takeover.explainsQueues() && t.budget.allowsDegradation()
+	return ""
 }
 
 // ListFaultyStores returns, sorted, the stores that should be out of service and whose fault still lasts.
