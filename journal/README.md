@@ -29,6 +29,7 @@ and the [manual](../docs/README.md) describes today's product.
 - [Moving a room with its instances](ready-instances.md)
 - [Awake moves, and when a machine counts as saturated](saturation.md)
 - [From when the handoff deadline runs](handoff-deadline.md)
+- [Telling a late link from a lost owner](relayed-confirmations.md)
 - [Drain pacing](drain-pacing.md)
 - [Tasks that stream, and outlast a deploy](tasks-in-deploys.md)
 - [Moving a socket between gateways](socket-transfers.md)

@@ -119,6 +119,10 @@ func (s *session) buildAck() *protocol.HeartbeatAck {
 	case c.IsActive():
 		ack.View, ack.Notice = c.cluster.view.Version, cmp.Or(s.peer.notice, c.cluster.describeFault(s.peer))
 		ack.IsActive, ack.EpochAge = true, c.election.term.GetConfirmationAge()
+		ack.Confirmations = c.cluster.listRelayedConfirmations(s.peer.heartbeat.UnconfirmedHosts, ack.EpochAge, c.loop.Now())
+		if s.peer.Role == protocol.RoleHost {
+			ack.Time = int64(c.loop.Now())
+		}
 	case c.cluster.omitsController(s.peer): // the omitted one may be active
 		ack.View, ack.Notice = c.cluster.view.Version, c.cluster.describeOmission(s.peer)
 	default:

@@ -70,5 +70,9 @@ func (w *worker) closeQueuedStreams() (hasMore bool) {
 func (st *stream) closeForOverdueOwner() {
 	st.expireStalledDownloads()
 	st.recordDeadlineCloses(deadlineOwner, st.openSocketCount)
-	st.expireClients(st.worker.attributeTimeout(closeHandoffTimeout, st.handoff.ConfirmedTime))
+	reason := closeHandoffTimeout
+	if st.linkWait.hasPassedDeadline {
+		reason = closeLinkStalled
+	}
+	st.expireClients(st.worker.attributeTimeout(reason, st.handoff.ConfirmedTime))
 }

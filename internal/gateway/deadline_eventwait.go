@@ -65,8 +65,12 @@ func (st *stream) classifyWait(event *retainedEvent) eventWait {
 	// Delivery has not paused while the socket receives output, even if its frames wait in a long queue.
 	outputTime := max(s.replyTime, st.conversionTime, st.broadcasts.getLastTime(s.id), st.taggedBroadcasts.getLastTime(s))
 	wait.pauseStart = max(wait.acceptTime, outputTime)
+	handoff := st.handoff
+	if st.linkWait.wasHandoffExcluded {
+		handoff.CancelHandoff()
+	}
 	switch handoffStart := st.getHandoffStart(event); {
-	case st.handoff.OverlapsHandoff(handoffStart, outputTime) && !st.followsLastHandoff(event):
+	case handoff.OverlapsHandoff(handoffStart, outputTime) && !st.followsLastHandoff(event):
 		wait.cause, wait.pauseStart = waitForHandoff, max(handoffStart, outputTime)
 	case st.host != nil && st.host.confirmation.hasStoreOutage:
 		outageStart := st.host.confirmation.storeOutageStart

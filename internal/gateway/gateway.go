@@ -61,6 +61,8 @@ type Gateway struct {
 	pendingJoinCount atomic.Int64
 	joinLimiter      *rate.Limiter
 	loopDelay        atomic.Int64 // the latest result of agent.GetLoopDelay
+
+	relayedConfirmations atomic.Pointer[relayedConfirmations]
 }
 
 // Start starts a gateway. It must be called on loops[0], which also accepts
@@ -106,7 +108,9 @@ func Start(loops []env.Loop, config Config) (*Gateway, error) {
 			reserve.setView(view)
 			g.postToWorkers(func(w *worker) { w.setView(view) })
 		},
-		OnRemoved: func(next protocol.Incarnation) { g.postToWorkers(func(w *worker) { w.changeIncarnation(next) }) },
+		OnRemoved:            func(next protocol.Incarnation) { g.postToWorkers(func(w *worker) { w.changeIncarnation(next) }) },
+		ListUnconfirmedHosts: func() []protocol.Incarnation { return g.sumStatistics().hosts.unconfirmed },
+		OnConfirmations:      g.setRelayedConfirmations,
 		OnForcedRecoveries: func(added protocol.ForcedRecoveries) {
 			g.postToWorkers(func(w *worker) { w.addRecoveries(added) })
 		},

@@ -23,7 +23,7 @@ var clockSampleBackoff = flow.Backoff{Min: sweepInterval, Max: 8 * time.Second}
 // that time, and other traffic does not: a host that is cut off together with the gateway keeps sending, while its rooms move.
 //
 // Suppose that a saturated host delivers its confirmation of 1.0 s at 2.2 s. From 1.9 s on, the link's streams are unconfirmed.
-// They stay so until the link catches up, the controller removes the host, or the handoff deadline closes their clients.
+// They stay so until the link catches up, the controller removes the host, or a deadline closes their clients.
 // The link is never reset for that, because a new connection would add a handshake and a replay to a host that is already behind.
 type confirmationTracker struct {
 	// confirmedTime is valid if hasConfirmation is set.
@@ -37,6 +37,8 @@ type confirmationTracker struct {
 	// hasStoreOutage says that the host has not reached one of its stores since storeOutageStart.
 	hasStoreOutage   bool
 	storeOutageStart env.Instant
+	// outputWait is the last [protocol.Confirmation.OutputWaitMilliseconds].
+	outputWait time.Duration
 	// wasLate says that the link's streams were last told that their owner is unconfirmed.
 	wasLate bool
 
@@ -113,6 +115,8 @@ func (h *hostLink) prepareFirstStream(now env.Instant) {
 func (h *hostLink) handleConfirmation(message *protocol.Confirmation) {
 	c := &h.confirmation
 	c.recordConfirmation(env.Instant(message.Time), h.worker.loop.Now())
+	h.lostLagStart = 0
+	c.outputWait = time.Duration(message.OutputWaitMilliseconds) * time.Millisecond
 	if c.wasLate {
 		h.updateOwnerStates(h.worker.loop.Now())
 	}
@@ -167,6 +171,7 @@ func (h *hostLink) updateOwnerStates(now env.Instant) {
 	h.confirmation.wasLate = isLate
 	for _, st := range h.streams {
 		if isLate {
+			st.recordOutputWait()
 			st.handoff.RecordLateConfirmation(confirmedTime)
 			st.startTicking()
 		} else {
@@ -177,7 +182,11 @@ func (h *hostLink) updateOwnerStates(now env.Instant) {
 
 func (w *worker) checkConfirmations(now env.Instant) {
 	for _, incarnation := range slices.Sorted(maps.Keys(w.hosts)) {
-		if h := w.hosts[incarnation]; h.link != nil {
+		h := w.hosts[incarnation]
+		if !h.isNeeded(now) {
+			h.lostLagStart = 0
+		}
+		if h.link != nil {
 			h.updateOwnerStates(now)
 			h.updateKeepalives(now)
 			h.sendClockSample(now)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -52,6 +53,10 @@ type hostLink struct {
 	redialAt     env.Instant
 	lastReceived env.Instant // on an earlier link
 	lastSelected env.Instant // by a stream that was looking for its owner
+	// lostLagStart is when the lag of a lost link with streams began. It is zero again after a later link's confirmation, or once none is needed.
+	lostLagStart env.Instant
+	// Until relayRequestEnd, a stream needs the host's relayed confirmations.
+	relayRequestEnd env.Instant
 }
 
 // connectHost returns a link to the host, or nil while it is unreachable. After a
@@ -194,6 +199,7 @@ func (h *hostLink) OnClose(l *link.Link, err error) {
 	if l.IsEstablished() {
 		h.failureCount, h.lastReceived = 0, l.LastReceived()
 		if len(h.streams) > 0 {
+			h.lostLagStart = cmp.Or(h.lostLagStart, h.getConfirmedTime())
 			h.worker.config.Logger.Warn("lost the link to a host", "host", l.Peer().Node, "room_count", len(h.streams), "error", err)
 		}
 	}
@@ -284,6 +290,7 @@ func (h *hostLink) findStream(header protocol.StreamHeader) (st *stream, isCurre
 	}
 	if header.Epoch > st.epoch {
 		st.epoch = header.Epoch
+		st.endLinkWait()
 	}
 	return st, st.host == h && st.attempt == header.Attempt
 }

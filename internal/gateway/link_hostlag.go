@@ -17,6 +17,8 @@ const (
 	laggingHostThreshold = 700 * time.Millisecond
 	// maxLagAllowance bounds what the gateway's own queues add to that threshold, so that a takeover still fits.
 	maxLagAllowance = 300 * time.Millisecond
+	// From maxTakeoverLag on, a report, an eviction and a takeover no longer fit into the handoff deadline.
+	maxTakeoverLag = 1500 * time.Millisecond
 	// A link that delivers gets the whole allowance, unless an event has waited for minEventWait.
 	// On an idle link, a short queue reaches laggingHostThreshold, and then delays no client.
 	minEventWait = 500 * time.Millisecond
@@ -30,6 +32,8 @@ type hostEvidence struct {
 	unreachable, lagging []protocol.Incarnation
 	// awaited is [protocol.Report.AwaitedHosts].
 	awaited []protocol.Incarnation
+	// unconfirmed is [protocol.Heartbeat.UnconfirmedHosts].
+	unconfirmed []protocol.Incarnation
 }
 
 func (w *worker) collectHostEvidence(now env.Instant) (evidence hostEvidence) {
@@ -40,6 +44,9 @@ func (w *worker) collectHostEvidence(now env.Instant) (evidence hostEvidence) {
 		}
 		if host.isLagging(now, threshold) {
 			evidence.lagging = append(evidence.lagging, incarnation)
+		}
+		if host.needsRelayedConfirmation(now) {
+			evidence.unconfirmed = append(evidence.unconfirmed, incarnation)
 		}
 	}
 	slices.Sort(evidence.lagging)
@@ -62,7 +69,11 @@ func (st *stream) getEventWait(now env.Instant) time.Duration {
 // isLagging reports whether either direction of the link is late: the host's confirmations, or its receipts.
 // Handshakes come in bursts, whose length says little about a host. Before its first confirmation, a link therefore counts
 // only if it is established and has a stream whose handoff deadline is running, as after the return from a relay to a slow path.
+// The lag of a lost link continues until the next one has a confirmation, or else dropping a stalled link would clear its host.
 func (h *hostLink) isLagging(now env.Instant, threshold time.Duration) bool {
+	if h.lostLagStart != 0 && !h.isPastTakeover(now) {
+		return now.Sub(h.lostLagStart) > threshold
+	}
 	c := &h.confirmation
 	hasDeadline := func(st *stream) bool { return st.handoff.IsDeadlineRunning() }
 	if len(h.streams) == 0 || !c.hasConfirmation && (!h.isEstablished() || !slices.ContainsFunc(h.streams, hasDeadline)) {
@@ -81,6 +92,14 @@ func (h *hostLink) isLagging(now env.Instant, threshold time.Duration) bool {
 	return isSilent || lag > laggingHostThreshold+maxLagAllowance || slices.ContainsFunc(h.streams, hasWaitingEvent)
 }
 
+// isPastTakeover reports whether a lost link's sockets can still wait for their host, although an eviction would now close them.
+// When many hosts stall briefly, the last one to recover would otherwise look faulty.
+func (h *hostLink) isPastTakeover(now env.Instant) bool {
+	_, isFresh := h.findRelayedConfirmation(now)
+	lag := now.Sub(h.lostLagStart)
+	return isFresh && lag > maxTakeoverLag && lag < stallLimit
+}
+
 // addEvidence merges the evidence of another worker.
 func (e *hostEvidence) addEvidence(other hostEvidence) {
 	mergeLists := func(a, b []protocol.Incarnation) []protocol.Incarnation {
@@ -89,4 +108,5 @@ func (e *hostEvidence) addEvidence(other hostEvidence) {
 	e.unreachable = mergeLists(e.unreachable, other.unreachable)
 	e.lagging = mergeLists(e.lagging, other.lagging)
 	e.awaited = mergeLists(e.awaited, other.awaited)
+	e.unconfirmed = mergeLists(e.unconfirmed, other.unconfirmed)
 }

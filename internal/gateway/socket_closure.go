@@ -47,6 +47,7 @@ var (
 	closeGatewaySuspended = closure{protocol.CloseTryAgainLater, "gateway_suspended", "gateway was suspended: its process did not run"}
 	closeHandoffTimeout   = closure{protocol.CloseTryAgainLater, "handoff_timeout", "handoff timeout: the room has no reachable owner"}
 	closeStalled          = closure{protocol.CloseTryAgainLater, "stall_timeout", "overload: the room stopped committing in time"}
+	closeLinkStalled      = closure{protocol.CloseTryAgainLater, "stall_timeout", "overload: the link to the room's owner has stalled"}
 	closeStreamEnded      = closure{protocol.CloseTryAgainLater, "stream_ended", "the room ended this gateway's stream"}
 	closeOutputLost       = closure{protocol.CloseTryAgainLater, "output_lost", "lost output: the gateway fell behind the room"}
 	closePayloadLost      = closure{protocol.CloseTryAgainLater, "output_lost", "lost output: a message is no longer available"}

@@ -40,6 +40,7 @@ type stream struct {
 	finalSeq         uint64 // the event behind which the host ends the stream, or zero
 	handledFrames    replayBuffer
 	handoff          deadline.HandoffTracker
+	linkWait         linkWait
 	expiry           expiryScan
 	reordering       reordering
 	broadcasts       broadcastClock

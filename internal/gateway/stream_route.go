@@ -153,9 +153,9 @@ func (st *stream) selectHost(now env.Instant) *hostLink {
 }
 
 // mayProbeOwner reports whether the stream may ask other hosts about its unreachable owner. That spreads an
-// overload, so it needs ownerProbeDelay without any message from the owner. An end, for which no client waits, never asks.
+// overload, so it needs ownerProbeDelay without any message from the owner, and no relayed confirmation. An end, for which no client waits, never asks.
 func (st *stream) mayProbeOwner(now env.Instant) bool {
-	if st.isEnding || st.handoff.State != deadline.OwnerMissing {
+	if st.isEnding || st.handoff.State != deadline.OwnerMissing || st.isHandoffExcluded(now) {
 		return false
 	}
 	return now.Sub(max(st.handoff.ConfirmedTime, st.worker.hosts[st.owner].lastReceived)) >= ownerProbeDelay
@@ -238,6 +238,7 @@ func (st *stream) detachFromHost() {
 
 // recordOwnerLoss begins a handoff of an attached stream.
 func (st *stream) recordOwnerLoss() {
+	st.recordOutputWait()
 	st.handoff.RecordOwnerLoss(st.host.getConfirmedTime())
 	st.expiry.recordNewCause()
 	if !st.isPauseMeasured {
@@ -308,10 +309,15 @@ func (st *stream) handleAttached(message *protocol.Attached) {
 
 // endHandoffIfReplayed ends a handoff once the new owner has answered the attach and replayed its outbox.
 func (st *stream) endHandoffIfReplayed(now env.Instant) {
-	wasInProgress := st.handoff.Phase == deadline.HandoffInProgress
-	if st.state != streamAttached || !st.handoff.RecordDelivery(st.acks.outputSeq, now) {
+	if st.state != streamAttached || !st.handoff.CompletesReplay(st.acks.outputSeq) {
 		return
 	}
+	if st.isHandoffExcluded(now) {
+		st.handoff.CancelHandoff()
+	}
+	wasInProgress := st.handoff.Phase == deadline.HandoffInProgress
+	st.handoff.RecordDelivery(st.acks.outputSeq, now)
+	st.linkWait = linkWait{isOwnerRetained: true}
 	if wasInProgress {
 		st.beginTransit()
 	}
@@ -327,6 +333,9 @@ func (st *stream) endHandoffIfReplayed(now env.Instant) {
 
 func (st *stream) handleDetach(message *protocol.Detach) {
 	st.worker.releaseIdleAttaches(1)
+	if st.host.incarnation == st.previousOwner {
+		st.linkWait.isOwnerRetained = false
+	}
 	// Without an epoch, the sender does not claim to have owned the room.
 	isStale := message.Epoch != 0 && message.Epoch < st.epoch
 	reason := message.Reason

@@ -79,6 +79,7 @@ type Host struct {
 	blobs       *blobstore.Store
 	maintenance *workqueue.Backlog[*room]
 	contact     contactState
+	movedRooms  movedRooms
 	probes      deque.Deque[*storeclient.Request]
 	// ownershipCheck is nil while the membership is confirmed.
 	ownershipCheck *ownershipCheck
@@ -153,6 +154,7 @@ func Start(loop env.Loop, config Config) (*Host, error) {
 		OnRemoved:   func(protocol.Incarnation) { h.dropRooms() },
 		OnOrder:     h.executeOrder,
 
+		ClaimOwnership:     h.claimOwnership,
 		OnForcedRecoveries: h.dropFencedShards,
 	})
 	h.ticker = env.Repeat(loop, tickInterval, h.handleTick)

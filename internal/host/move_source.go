@@ -144,6 +144,7 @@ func (m *outgoingMove) transferOwnership() {
 	m.observeStep("copy")
 	r.traceMove(r.header.Epoch+1, true)
 	m.step = stepTransfer
+	r.excludeFromClaims()
 	r.outbox.RequireReplies(math.MaxUint64) // the target cannot tell which replies the log omits
 	if r.hasUnsubmittedChanges() || r.outbox.HasRequiredReplies(r.streams.hasAcknowledgedReply) {
 		r.ensureActivity()

@@ -172,6 +172,7 @@ func (r *room) dropFromHost(detach protocol.Detach) {
 	}
 	h := r.host
 	r.phase = phaseDropped
+	r.excludeFromClaims()
 	delete(h.roomsByID, r.id)
 	h.rooms.Remove(r)
 

@@ -21,8 +21,10 @@ type gatewayLink struct {
 	waiting map[protocol.StreamID]*waitingAttach
 	// blockedStreams have something to send once the link is no longer congested.
 	blockedStreams []*stream
-	clock          remoteClock
-	writeIntervals writeIntervals
+	// oldestOutputTime is the creation time of the oldest output of blockedStreams at the last tick, or zero.
+	oldestOutputTime env.Instant
+	clock            env.RemoteClock
+	writeIntervals   writeIntervals
 }
 
 // waitingAttach is an Attach, and the events behind it, for a room whose owner is being decided.
@@ -86,7 +88,7 @@ func (g *gatewayLink) OnMessage(_ *link.Link, message protocol.Message) {
 			g.host.mirrors.ForwardToHost(g.Link, message, view.FindByIncarnation(message.Host))
 		}
 	case *protocol.ClockSample:
-		g.clock.addSample(env.Instant(message.Time), g.host.loop.Now())
+		g.clock.AddSample(env.Instant(message.Time), g.host.loop.Now())
 	}
 }
 

@@ -33,6 +33,8 @@ type Confirmation struct {
 	// StoreOutageMilliseconds is how long the sender has not reached a store although the controller can commit,
 	// or zero. A handoff may end that outage, so the handoff deadline applies to the time that events wait in it.
 	StoreOutageMilliseconds uint32
+	// OutputWaitMilliseconds is the age of the oldest output that waits at the sender because this link is congested, or zero.
+	OutputWaitMilliseconds uint32
 }
 
 func (*Confirmation) Type() MessageType { return TypeConfirmation }
@@ -40,6 +42,9 @@ func (*Confirmation) Type() MessageType { return TypeConfirmation }
 func (m *Confirmation) VisitFields(c *wire.Codec) {
 	wire.Int(c, &m.Time)
 	wire.Uint(c, &m.StoreOutageMilliseconds)
+	if c.HasMoreIf(m.OutputWaitMilliseconds != 0) {
+		wire.Uint(c, &m.OutputWaitMilliseconds)
+	}
 }
 
 // ConversionProgress says that the stream's room has committed a step of a migration or a revert, for which all its

@@ -88,6 +88,10 @@ type Heartbeat struct {
 	NeedsController bool
 	// ExtraDelay is how much later than usual the next heartbeat may be sent.
 	ExtraDelay time.Duration
+	// Ownership is a host's claim to the active controller, or nil. It revokes the earlier ones.
+	Ownership *OwnershipClaim
+	// UnconfirmedHosts are the hosts for which a gateway asks the active controller for a [RelayedConfirmation].
+	UnconfirmedHosts []Incarnation
 }
 
 func (*Heartbeat) Type() MessageType { return TypeHeartbeat }
@@ -103,6 +107,10 @@ func (m *Heartbeat) VisitFields(c *wire.Codec) {
 		wire.Int(c, &m.ExtraDelay)
 	}
 	// Release 0.2.0 has one more field here, so a new field must not take its position.
+	if c.HasMoreIf(m.Ownership != nil || len(m.UnconfirmedHosts) > 0) && skipRetiredFields(c, 1) {
+		wire.Optional(c, &m.Ownership)
+		wire.ListFunc(c, &m.UnconfirmedHosts, wire.Fixed64)
+	}
 }
 
 // HeartbeatAck answers a [Heartbeat].
@@ -117,6 +125,10 @@ type HeartbeatAck struct {
 	Notice string
 	// NeedsHeartbeat asks for a heartbeat at once. The acknowledgment then repeats an earlier one.
 	NeedsHeartbeat bool
+	// Time is the active controller's clock, from which a host dates its next [OwnershipClaim], or zero.
+	Time int64
+	// Confirmations answers [Heartbeat.UnconfirmedHosts]. It revokes those of earlier acknowledgments.
+	Confirmations []RelayedConfirmation
 }
 
 func (*HeartbeatAck) Type() MessageType { return TypeHeartbeatAck }
@@ -131,6 +143,10 @@ func (m *HeartbeatAck) VisitFields(c *wire.Codec) {
 		wire.Bool(c, &m.NeedsHeartbeat)
 	}
 	// Earlier releases read up to three more fields here, so a new field must not take their positions.
+	if c.HasMoreIf(m.Time != 0 || len(m.Confirmations) > 0) && skipRetiredFields(c, 3) {
+		wire.Int(c, &m.Time)
+		wire.List(c, &m.Confirmations)
+	}
 }
 
 // ViewRequest asks for a [ViewSnapshot]. Either end sends it when the other has a

@@ -6,7 +6,7 @@ The tests are expected failures, most of them in `internal/lab/sim/closedsockets
 | Fault | Result | Cause | Test |
 |---|---|---|---|
 | A host dies during a large reply, and an edit follows the query | 3 or 4 closes | The reply is not logged, and a repeated query would see the later edit. A fix must [log or replicate it](../large-replies.md). | `TestLargeReplyWithAnEditBehindItsQuerySurvivesTheLossOfItsHost` |
-| One path from a gateway to a host has 25 KB/s | 10 to 17 closes. A path to a store closes about 4 in half of the seeds. | One witness evicts no host, and a link that delivers gets no relay. Racing such links [sustained overloads](../relaying.md#races-sustained-an-overload). | `TestOneSlowPathClosesNoSocket` |
+| One path from a gateway to a host has 25 KB/s | 10 to 17 closes, when their edits have waited for 9 s. A path to a store closes about 4 in half of the seeds. | One witness evicts no host, and a link that delivers gets no relay. Racing such links [sustained overloads](../relaying.md#races-sustained-an-overload). | `TestOneSlowPathClosesNoSocket` |
 | A host is paused or cut off while every hop takes 90 ms | 28 to 44 closes, which are most of its sockets | A host that is cut off [stays for 10 s](../overload-recovery.md). A takeover also needs many of those hops, so an earlier eviction may not suffice. | `TestHostThatFailsDuringAnOverloadClosesNoSocket` |
 | Two hosts that had paused fail 1 s apart | Up to 4 closes, in three of six seeds | The first has an extended timeout, and the second fails just before it gets those rooms. Both takeovers together take over 1.9 s. | `TestTwoFailuresOfRecentlyPausedHostsCloseNoSocket` |
 | A proxy holds the bytes between a host and the controllers | The host is evicted, without a close | Its heartbeat times out before [a race of handshakes](../relaying.md) finds a relay. | `TestHostThatAProxyCutsFromTheControllersIsNotEvicted` |

@@ -55,6 +55,12 @@ type Config struct {
 	OnRemoved func(next protocol.Incarnation)
 	// OnOrder executes order and calls reply once, at any later time or at once.
 	OnOrder func(order *protocol.Order, reply func(body []byte, err error))
+	// ClaimOwnership returns the content of a host's [protocol.OwnershipClaim]. It also runs within methods of the Agent.
+	ClaimOwnership func() (movedRooms protocol.RoomDigests, isClaimed bool)
+	// ListUnconfirmedHosts returns a gateway's [protocol.Heartbeat.UnconfirmedHosts].
+	ListUnconfirmedHosts func() []protocol.Incarnation
+	// OnConfirmations replaces a gateway's relayed confirmations. Their ages count from requestTime.
+	OnConfirmations func(requestTime env.Instant, confirmations []protocol.RelayedConfirmation)
 	// OnStoreDirectory gives a store the content of a [protocol.StoreDirectory].
 	OnStoreDirectory func(stores []protocol.Member)
 	// OnFaultyStores gives a store the [protocol.StoreDirectory.FaultyStores] of all connected controllers.
@@ -85,6 +91,8 @@ type Agent struct {
 	unrunnable    unrunnableRooms
 	linkHealth    protocol.LinkHealth
 	output        outputMeter
+	// unconfirmedHosts is the result of Config.ListUnconfirmedHosts at the last tick.
+	unconfirmedHosts []protocol.Incarnation
 
 	view            *View
 	recoveries      protocol.ForcedRecoveries
@@ -286,6 +294,9 @@ func (a *Agent) onTick() {
 	}
 	if isReportDue {
 		a.updateReport()
+	}
+	if a.config.ListUnconfirmedHosts != nil {
+		a.unconfirmedHosts = a.config.ListUnconfirmedHosts()
 	}
 	for _, controller := range a.controllers {
 		controller.sendHeartbeatIfDue()

@@ -34,6 +34,8 @@ type controllerLink struct {
 	skippableTicks, skippedTicks int
 	// faultyStores is from the last [protocol.StoreDirectory] on link.
 	faultyStores []protocol.NodeID
+	// clock is that of the process at the other end of link.
+	clock env.RemoteClock
 }
 
 // maintainLink dials if the link is closed, and reports whether it did.
@@ -42,6 +44,7 @@ func (c *controllerLink) maintainLink() bool {
 		return false
 	}
 	c.lastReport, c.skippableTicks, c.isViewRequested = nil, 0, false
+	c.clock = env.RemoteClock{}
 	c.link = c.agent.endpoint.Dial(c.address, 0, protocol.ClassControl, c)
 	c.link.Send(&protocol.Registration{
 		Member: c.agent.describeSelf(), LatestFormat: protocol.LatestFormat, LoopCount: uint32(c.agent.config.LoopCount),
@@ -73,8 +76,24 @@ func (c *controllerLink) sendHeartbeat() {
 	if a.view != nil {
 		heartbeat.Cluster, heartbeat.View = a.view.Cluster, a.view.Version
 	}
+	if c == a.activeController {
+		heartbeat.Ownership, heartbeat.UnconfirmedHosts = c.buildClaim(), a.unconfirmedHosts
+	}
 	c.link.Send(&heartbeat)
 	c.link.ExpectReply()
+}
+
+// buildClaim dates a host's claim by a lower bound on the controller's clock, so the time in a queue counts towards its age.
+func (c *controllerLink) buildClaim() *protocol.OwnershipClaim {
+	a := c.agent
+	if a.config.ClaimOwnership == nil || !c.clock.HasSamples() {
+		return nil
+	}
+	movedRooms, isClaimed := a.config.ClaimOwnership()
+	if !isClaimed {
+		return nil
+	}
+	return &protocol.OwnershipClaim{Time: int64(c.clock.ConvertTime(a.loop.Now())), MovedRooms: movedRooms}
 }
 
 func (c *controllerLink) sendReport() {
@@ -160,6 +179,12 @@ func (c *controllerLink) handleAck(ack *protocol.HeartbeatAck) {
 		neededController := a.needsController()
 		a.activeController, a.unansweredTicks = c, 0
 		a.lastActiveAck = env.Instant(ack.SentAt).Add(-ack.EpochAge)
+		if ack.Time != 0 {
+			c.clock.AddSample(env.Instant(ack.Time), a.loop.Now())
+		}
+		if a.config.OnConfirmations != nil && ack.View >= a.getVersion() {
+			a.config.OnConfirmations(env.Instant(ack.SentAt), ack.Confirmations)
+		}
 		if neededController {
 			a.sendHeartbeats() // withdraws the request before another standby acts on it
 		}

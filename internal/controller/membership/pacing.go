@@ -28,7 +28,7 @@ func (c *controllerLink) countSkippableTicks() int {
 
 // hasEvidenceAgainstHost reports whether the node, which must be a gateway, waits for a host.
 func (a *Agent) hasEvidenceAgainstHost() bool {
-	return len(a.report.Gateway.UnreachableHosts)+len(a.report.LaggingPeers)+len(a.report.AwaitedHosts) > 0
+	return len(a.report.Gateway.UnreachableHosts)+len(a.report.LaggingPeers)+len(a.report.AwaitedHosts)+len(a.unconfirmedHosts) > 0
 }
 
 // hasEvidenceAgainstStore reports whether the node is a host that waits for a store, or a store whose links queue.

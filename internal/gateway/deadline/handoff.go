@@ -56,7 +56,7 @@ type HandoffTracker struct {
 	ConfirmedTime env.Instant
 	// replaySeq is the last output that the current attempt's host must replay.
 	replaySeq uint64
-	// EndTime is when the last handoff ended. It is valid in the phase HandoffEnded.
+	// EndTime is when the last handoff ended, or zero.
 	EndTime env.Instant
 	// TransitStart is EndTime, or the later time at which a postponed epoch message was sent.
 	TransitStart env.Instant
@@ -123,10 +123,15 @@ func (t *HandoffTracker) RecordAttachment(replaySeq uint64) { t.replaySeq = repl
 // RecordAnswer notes that the owner has handled an event of the stream.
 func (t *HandoffTracker) RecordAnswer() { t.IsAwaitingAnswer = false }
 
+// CompletesReplay reports whether an attached stream gets its owner by having the outputs up to outputSeq.
+func (t *HandoffTracker) CompletesReplay(outputSeq uint64) bool {
+	return !t.hasOwner() && outputSeq >= t.replaySeq
+}
+
 // RecordDelivery notes that an attached stream has the outputs up to outputSeq.
 // It reports whether that has completed the replay.
 func (t *HandoffTracker) RecordDelivery(outputSeq uint64, now env.Instant) bool {
-	if t.hasOwner() || outputSeq < t.replaySeq {
+	if !t.CompletesReplay(outputSeq) {
 		return false
 	}
 	t.State = OwnerConfirmed
@@ -135,6 +140,20 @@ func (t *HandoffTracker) RecordDelivery(outputSeq uint64, now env.Instant) bool 
 		t.EndTime, t.TransitStart = now, now
 	}
 	return true
+}
+
+// CancelHandoff notes that a handoff in progress is only a reconnect. The one before it becomes the latest again.
+func (t *HandoffTracker) CancelHandoff() {
+	t.Phase = handoffNone
+	if t.EndTime != 0 {
+		t.Phase = HandoffEnded
+	}
+}
+
+// IsConfirmedAfterTransit reports whether the clients had the epoch message of the last completed handoff at
+// ConfirmedTime. Otherwise the output that the stream lacks may have become due within that handoff.
+func (t *HandoffTracker) IsConfirmedAfterTransit() bool {
+	return t.EndTime == 0 || !t.IsAnnouncementPostponed && t.ConfirmedTime > t.TransitStart.Add(transitAllowance)
 }
 
 // RecordLateAnnouncement notes that the postponed epoch message is sent now.

@@ -8,10 +8,12 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mabrook-studio/roomd/internal/cli/devcluster"
+	"github.com/mabrook-studio/roomd/internal/lab/longtest"
 	"github.com/mabrook-studio/roomd/internal/link/credentials"
 	"github.com/mabrook-studio/roomd/internal/protocol"
 )
@@ -54,6 +56,11 @@ func (observe dataObserver) Write(data []byte) (int, error) {
 
 // startProxy forwards connections to target, and returns its own address. Data for target waits until observe has returned.
 func startProxy(t *testing.T, target string, observe dataObserver) string {
+	return startDuplexProxy(t, target, observe, func([]byte) {})
+}
+
+// startDuplexProxy is like startProxy. Data from target waits until observeReply has returned.
+func startDuplexProxy(t *testing.T, target string, observe, observeReply dataObserver) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
@@ -69,7 +76,7 @@ func startProxy(t *testing.T, target string, observe dataObserver) string {
 				continue
 			}
 			go forward(server, io.TeeReader(client, observe))
-			go forward(client, server)
+			go forward(client, io.TeeReader(server, observeReply))
 		}
 	}()
 	return listener.Addr().String()
@@ -88,4 +95,28 @@ func TestNodesDialAdvertisedAddresses(t *testing.T) {
 		_, wasDialed := dialedNodes.Load(id)
 		require.True(t, wasDialed, id)
 	}
+}
+
+// The hosts keep their heartbeats, which use connections that they have dialed. The test is not
+// parallel, because a delay of those heartbeats by 250 ms would end the gateways' wait.
+func TestStalledLinksToLiveHostsCloseNoSocket(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	var stall sync.RWMutex
+	waitForStall := func([]byte) {
+		stall.RLock()
+		defer stall.RUnlock()
+	}
+	cluster := startCluster(t, withFlags(flagsByRole{protocol.RoleGateway: "--loops 2"}), func(config *devcluster.Config) {
+		config.AdvertiseAddress = func(node devcluster.Node) string {
+			if node.Role != protocol.RoleHost {
+				return node.Address
+			}
+			return startDuplexProxy(t, node.Address, waitForStall, waitForStall)
+		}
+	})
+	load := startLoad(t, cluster.GetManifest())
+	stall.Lock()
+	time.Sleep(protocol.HandoffDeadline + time.Second)
+	stall.Unlock()
+	load.stopAndVerify()
 }

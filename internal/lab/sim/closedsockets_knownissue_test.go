@@ -50,7 +50,7 @@ func TestLargeReplyWithAnEditBehindItsQuerySurvivesTheLossOfItsHost(t *testing.T
 
 func TestOneSlowPathClosesNoSocket(t *testing.T) {
 	t.Parallel()
-	known := knownCloses{count: countRange{Min: 1, Max: 35}, reasons: []string{"handoff timeout"}}
+	known := knownCloses{count: countRange{Min: 1, Max: 35}, reasons: []string{"overload"}}
 	requireOpenSocketsAfterFault(t, heavyEditClass, known, func(c *countedCluster) { c.limitPathBandwidth("gateway-1", "host-1", 25<<10) })
 }
 

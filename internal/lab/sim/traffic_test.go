@@ -108,7 +108,7 @@ func startSeededCluster(t testing.TB, size shape, seed uint64) *countedCluster {
 		}
 		return c.newTap(dialer, listener), c.newTap(listener, dialer)
 	}
-	size.controllerCount, size.gatewayLoopCount, size.logSegmentBytes = 3, 1, 64<<10 // vfs.MemFS copies a whole segment at each sync
+	size.controllerCount, size.gatewayLoopCount, size.logSegmentBytes = 3, max(size.gatewayLoopCount, 1), 64<<10 // vfs.MemFS copies a whole segment at each sync
 	size.diskLatency = simenv.Latency{Min: time.Millisecond, Max: 3 * time.Millisecond}
 	c.cluster = &cluster{sim: c.simulation, shape: size}
 	c.cluster.addMachines(protocol.RoleController, size.controllerCount)

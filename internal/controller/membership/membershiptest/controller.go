@@ -18,6 +18,8 @@ import (
 type Controller struct {
 	// WithholdsDrains makes requests for a drain wait.
 	WithholdsDrains bool
+	// ConfirmsHosts relays a confirmation for each host that a gateway asks for, whatever that host does.
+	ConfirmsHosts bool
 	// Registrations and Reports hold the latest message of each node.
 	Registrations map[protocol.NodeID]protocol.Member
 	Reports       map[protocol.NodeID]*protocol.Report
@@ -130,6 +132,11 @@ func (c *Controller) OnMessage(l *link.Link, message protocol.Message) {
 		if c.view != nil {
 			c.grantIntent(l.Peer(), message)
 			ack.View, ack.IsActive = c.view.Version, true
+		}
+		for _, host := range message.UnconfirmedHosts {
+			if c.ConfirmsHosts {
+				ack.Confirmations = append(ack.Confirmations, protocol.RelayedConfirmation{Host: host})
+			}
 		}
 		l.Send(ack)
 	}
