@@ -59,7 +59,8 @@ type database struct {
 	cancelJobs context.CancelFunc
 
 	// These fields belong to the loop.
-	iterators     map[*pebble.Iterator]struct{}
+	iterators     map[*pebble.Iterator]uint64 // Each has the value of iteratorCount before its opening.
+	iteratorCount uint64
 	openTables    map[*tableWriter]struct{}
 	isQuarantined bool
 	// storedEvidence is what the file corruptionMarkerName says.
@@ -74,7 +75,7 @@ func openDatabase(config *Config) (*database, error) {
 	d := &database{
 		directory:  config.Directory,
 		staging:    config.FS.PathJoin(config.Directory, stagingDirectory),
-		iterators:  map[*pebble.Iterator]struct{}{},
+		iterators:  map[*pebble.Iterator]uint64{},
 		openTables: map[*tableWriter]struct{}{},
 	}
 	d.compactions.FS = readErrorFS{config.FS, d.panicIfExcising}
@@ -183,7 +184,8 @@ func (d *database) openIterator(bounds span) *pebble.Iterator {
 		return nil
 	}
 	iterator, _ := d.pebble.NewIter(&pebble.IterOptions{LowerBound: bounds.start, UpperBound: bounds.end}) // never fails on a DB
-	d.iterators[iterator] = struct{}{}
+	d.iterators[iterator] = d.iteratorCount
+	d.iteratorCount++
 	return iterator
 }
 

@@ -166,13 +166,18 @@ func (d *database) findLastSequenceNumber() (last pebble.SeqNum, _ error) {
 	return last, err
 }
 
-// compactSpans compacts the present keys of spans. It skips a span if an earlier one has brought those to the last level,
-// because compacting it would only rewrite the base level again, for a checkpoint that has arrived since.
+// compactSpans compacts the present keys of spans.
 func (d *database) compactSpans(spans []span) error {
 	lastSequenceNumber, err := d.findLastSequenceNumber()
 	if err != nil {
 		return err
 	}
+	return d.compactKeysUpTo(lastSequenceNumber, spans...)
+}
+
+// compactKeysUpTo skips a span whose keys up to lastSequenceNumber are all in the last level,
+// because compacting it would only rewrite the base level again, for a checkpoint that has arrived since.
+func (d *database) compactKeysUpTo(lastSequenceNumber pebble.SeqNum, spans ...span) error {
 	for _, keys := range spans {
 		levels, err := d.pebble.SSTables()
 		if err != nil {
