@@ -347,6 +347,26 @@ test("text that two pages delete concurrently returns once if one undoes after t
   await waitForText(NOTE, "keep one word");
 });
 
+test("an undo of a deletion that another page has restored keeps the earlier typing", async (t) => {
+  const { local, remote, proxy, startOutage, waitForText } = await openBoard(t, "keep one");
+  await typeText(local, NOTE, [8], " sentence");
+  await waitForText(NOTE, "keep one sentence");
+  await startOutage();
+  for (const page of [local, remote]) {
+    await selectRange(page, NOTE, 5, 8);
+    await page.keyboard.press("Backspace");
+  }
+  proxy.endOutage();
+  await waitForText(NOTE, "keep  sentence");
+  await local.locator("#save-status", { hasText: "Saved" }).waitFor();
+  await remote.keyboard.press(UNDO);
+  await waitForText(NOTE, "keep one sentence");
+  await local.keyboard.press(UNDO);
+  assert.equal(await local.inputValue(NOTE), "keep one sentence");
+  await local.keyboard.press(UNDO);
+  await waitForText(NOTE, "keep one");
+});
+
 test("text that two pages delete and restore concurrently returns once", async (t) => {
   const { local, remote, proxy, readEntry, waitForText } = await deleteConcurrently(t, [5, 13], [5, 8]);
   await waitForText(NOTE, "keep  word", [remote]);

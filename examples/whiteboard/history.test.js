@@ -50,6 +50,16 @@ for (const [name, textIds] of [["in sequence", [[0, 7]]], ["in reverse order", [
   });
 }
 
+test("an undo of an insertion that another page has deleted keeps the earlier insertion", async () => {
+  const room = { entry: { text: "" } };
+  const [first, second] = [await createPage(room), await createPage(room)];
+  first.replaceRange(0, 0, "one").replaceRange(3, 3, " two").saveDraft();
+  second.receiveEntry().replaceRange(3, 7).saveDraft();
+  assert.equal(first.receiveEntry().revertStep().getText(), "one");
+  assert.equal(first.revertStep().getText(), "");
+  assert.equal(first.revertStep(true).getText(), "one");
+});
+
 test("no page ever shows two characters in both orders", async () => {
   for (let seed = 1; seed <= 200; seed++) {
     let state = seed * 7919;

@@ -42,8 +42,9 @@ export class TextHistory {
   }
 
   /**
-   * Reverts the last undo step, or redo step if `isRedo`, that still affects `characters`, and records the changes in
-   * the TextDraft `draft`. Returns the new `characters` and the `caretIndex`, or undefined if there is no such step.
+   * Reverts the last undo step, or redo step if `isRedo`, and records the changes in the TextDraft `draft`. Returns the
+   * new `characters` and the `caretIndex`, or undefined if nothing changes. A step that another page has already reverted
+   * still consumes the call, because the user did not ask to revert the step before it.
    */
   revertStep(isRedo, characters, draft) {
     const [source, target] = isRedo ? [this.#redoSteps, this.#undoSteps] : [this.#undoSteps, this.#redoSteps];
@@ -56,22 +57,20 @@ export class TextHistory {
       characters = result;
       caretIndex = start + restored.length;
     };
-    while (inverseStep.length === 0 && source.length > 0) {
-      for (const edit of source.pop().reverse()) {
-        const { insertedIds, deleted } = edit;
-        for (const [start, end] of this.#findRanges(characters, insertedIds).reverse()) replaceRange(start, end, []);
-        if (deleted.length === 0) continue;
-        // Another page may have deleted and restored some of them too.
-        const indexes = new Map(listOriginalIds(characters).map((id, index) => [id, index]));
-        const insertions = new Map();
-        let index = this.#findRestorationIndex(characters, edit);
-        for (const character of deleted) {
-          if (indexes.has(character.originalId)) index = indexes.get(character.originalId) + 1;
-          else if (insertions.has(index)) insertions.get(index).push(character);
-          else insertions.set(index, [character]);
-        }
-        for (const [start, restored] of [...insertions].sort(([a], [b]) => b - a)) replaceRange(start, start, restored);
+    for (const edit of source.pop()?.reverse() ?? []) {
+      const { insertedIds, deleted } = edit;
+      for (const [start, end] of this.#findRanges(characters, insertedIds).reverse()) replaceRange(start, end, []);
+      if (deleted.length === 0) continue;
+      // Another page may have deleted and restored some of them too.
+      const indexes = new Map(listOriginalIds(characters).map((id, index) => [id, index]));
+      const insertions = new Map();
+      let index = this.#findRestorationIndex(characters, edit);
+      for (const character of deleted) {
+        if (indexes.has(character.originalId)) index = indexes.get(character.originalId) + 1;
+        else if (insertions.has(index)) insertions.get(index).push(character);
+        else insertions.set(index, [character]);
       }
+      for (const [start, restored] of [...insertions].sort(([a], [b]) => b - a)) replaceRange(start, start, restored);
     }
     this.#lastInput = undefined;
     if (inverseStep.length === 0) return undefined;
