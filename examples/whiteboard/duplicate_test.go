@@ -47,7 +47,7 @@ func TestMentionsReachTheInboxOfTheBoardsTeamOnce(t *testing.T) {
 		const format = `{"op":"append","id":1,"object":"chat","mentions":%s,"value":{"name":"Ada","text":"hi","board":"forged"}}`
 		require.Equal(t, "ack", sendCommand(t, client, format, `["bob","bob"]`).Type)
 		require.Equal(t, 1, receiveOne(t, bob).Version)
-		require.Equal(t, map[string]any{"00000000000000000001": map[string]any{"board": "acme:plan", "name": "Ada", "text": "hi"}},
+		require.Equal(t, map[string]any{"00000000000000000001": map[string]any{"board": "acme:plan", "name": "Ada", "text": "hi", "to": "bob"}},
 			sendCommand(t, bob, `{"op":"get","id":1,"object":"mentions"}`).Entries)
 
 		for _, names := range []string{`"bob"`, `[1]`, `["other:inbox-bob"]`, `["bob/mentions"]`, `["1","2","3","4","5","6","7","8","9"]`} {
@@ -55,5 +55,14 @@ func TestMentionsReachTheInboxOfTheBoardsTeamOnce(t *testing.T) {
 		}
 		require.Empty(t, bob.Receive())
 		require.Empty(t, board.ListPendingMessages())
+	})
+}
+
+func TestMentionReachesNameWithCombiningMarks(t *testing.T) {
+	roomtest.Run(t, whiteboard.Type, func(t *testing.T, room *roomtest.Room) {
+		client, _ := joinBoard(t, room.AddRoom(whiteboard.Type, "acme:plan"))
+		reader, _ := joinBoard(t, room.AddRoom(whiteboard.Type, "acme:inbox-राहुल"))
+		require.Equal(t, "ack", sendCommand(t, client, `{"op":"append","id":1,"object":"chat","mentions":["राहुल"],"value":{}}`).Type)
+		require.Equal(t, 1, receiveOne(t, reader).Version)
 	})
 }

@@ -23,7 +23,7 @@ const (
 	maxMentionTextLength = 200
 )
 
-var mentionNamePattern = regexp.MustCompile(`^[\p{L}\p{N}_-]{1,40}$`)
+var mentionNamePattern = regexp.MustCompile(`^[\p{L}\p{M}\p{N}_-]{1,40}$`)
 
 // mention is an entry of an inbox.
 type mention struct {
@@ -31,6 +31,8 @@ type mention struct {
 	Board string `json:"board"`
 	Name  string `json:"name"`
 	Text  string `json:"text"`
+	// To is the mentioned name. The entries of release 0.6.0 lack it, and web/inbox.js shows those to more users.
+	To string `json:"to,omitempty"`
 }
 
 // parseMentions returns the distinct names in value.
@@ -53,10 +55,16 @@ func sendMentions(room roomd.Object, socket roomd.Socket, command *command) erro
 	readExcerpt := func(field string) string {
 		return fmt.Sprintf("%.*s", maxMentionTextLength, gjson.GetBytes(command.value, field).Str)
 	}
-	data, err := json.Marshal(mention{Name: readExcerpt("name"), Text: readExcerpt("text")})
+	entry := mention{Name: readExcerpt("name"), Text: readExcerpt("text")}
 	team := room.RoomID()[:strings.LastIndexByte(room.RoomID(), ':')+1]
+	var err error
 	for _, name := range command.mentions {
-		if sendError := room.SendMessage(room.TypeName()+"/"+team+inboxInfix+name, data); sendError != nil && err == nil {
+		entry.To = name
+		data, sendError := json.Marshal(entry)
+		if sendError == nil {
+			sendError = room.SendMessage(room.TypeName()+"/"+team+inboxInfix+name, data)
+		}
+		if sendError != nil && err == nil {
 			err = socket.Send(roomd.Frame{Data: encodeError("", fmt.Errorf("the mention of %s was not sent: %w", name, sendError))})
 		}
 	}

@@ -3,7 +3,7 @@ import { callDev, enableControls, showConnection, showPlacement } from "./cluste
 import { shareCursors } from "./cursors.js";
 import { findElement, showNotice } from "./dom.js";
 import { enableDuplication } from "./duplicate.js";
-import { getHandle, getInboxId, showInbox } from "./inbox.js";
+import { showInbox } from "./inbox.js";
 import { Replica } from "./replica.js";
 import { Room } from "./room.js";
 import { showChat, showDocument } from "./sidebar.js";
@@ -29,7 +29,7 @@ const messages = new Replica(room, "chat", CHAT_PAGE_SIZE);
 shareCursors(room, new Board(shapes), user);
 showDocument(items);
 showChat(messages, user);
-showInbox(connectRoom(getInboxId(roomName, getHandle(name))), getHandle(name));
+showInbox(connectRoom, roomName, name);
 room.addFrameListener("error", ({ id, message }) => id === undefined && showNotice(`Error: ${message}`));
 const replicas = [shapes, items, messages];
 enableDuplication(room, replicas);
