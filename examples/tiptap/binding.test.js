@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { build } from "esbuild";
 import { launchChromium } from "../../sdk/js/test/browser/chromium.js";
+import { expectFailure } from "../../sdk/js/test/known-issue.js";
 import { readText } from "./page-harness.js";
 
 const PAGE_SCRIPT = `
@@ -92,3 +93,16 @@ test("without a server, two users who start to type on one empty line mix their 
   assert.equal(await readText(pages[1]), text);
   assert.ok(!["one\nabcde12345", "one\n12345abcde"].includes(text), text);
 });
+
+test("without a server, two users who type the same letters at one position keep their texts", expectFailure(/got "Hi: abc21cba"/, async (t) => {
+  const pages = await openPages(t, "Hi: ");
+  await selectRange(pages[1], 5);
+  for (const letters of ["aa", "bb", "cc", "12"]) {
+    for (const [index, { keyboard }] of pages.entries()) {
+      await keyboard.type(letters[index]);
+      await exchangeUpdates(pages);
+    }
+  }
+  const text = await readText(pages[0]);
+  assert.ok(["Hi: abc1abc2", "Hi: abc2abc1"].includes(text), `expected both texts whole, got "${text}"`);
+}));
