@@ -73,7 +73,16 @@ func TestStoresThatRanElsewhereWaitForTheThird(t *testing.T) {
 		})
 	}
 
-	require.NoError(t, startStores("store-0").Wait())
+	// The controllers' record lags by a second. If it has a commit that every replica had and that the pair now lacks,
+	// the pair may have acknowledged more without store-0, so that shard needs an operator. Any other resumes by itself.
+	thirdStart := startStores("store-0")
+	cluster.waitForStatus(func(status clusterStatus) bool {
+		if slices.ContainsFunc(status.Problems, func(problem string) bool { return strings.Contains(problem, "[store-1 store-2] lack it") }) {
+			t.Log(cluster.runAdmin("force-recover", "all", "--accept-data-loss").stdout) // It fails for a shard that is electing.
+		}
+		return !slices.ContainsFunc(status.Shards, func(shard shardStatus) bool { return shard.Leader == "" })
+	})
+	require.NoError(t, thirdStart.Wait())
 	require.NoError(t, pairStarts.Wait())
 	cluster.waitUntilHealthy()
 	require.Equal(t, map[string]string{"key": "value"}, joinRoom(t, gatewayURL, "whiteboard/a").snapshot.Entries)
