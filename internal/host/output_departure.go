@@ -36,22 +36,30 @@ func (r *room) queueTagDepartures(outputs []protocol.Output, payloadsByScope map
 		return payloads
 	}
 	for _, departures := range app.TakeTagRemoval(&outputs[len(outputs)-1], encodeScope) {
-		r.queueNextTagDeparture(&departures)
+		r.queueTagDepartureEvents(&departures)
 	}
 }
 
-// queueNextTagDeparture keeps one event of departures in the queue. Suppose that one turn removes a tag from 5,000 sockets with
-// a value each. Creating their 395,000 events at once would block the host's loop until the host is evicted.
-func (r *room) queueNextTagDeparture(departures *app.TagDepartures) {
-	if departures != nil && !departures.IsEmpty() {
-		r.queueEvent(nil, departures.TakeEvent()).RemainingDepartures = departures
+// tagDepartureQueueLimit is the length of a room's queue from which it gets one event of each [app.TagDepartures] at a time.
+// Suppose that one turn removes a tag from 5,000 sockets with a value each. Creating their 395,000 events at once would block
+// the host's loop until the host is evicted. Below the limit, the events precede the departure of each later close, which a
+// socket that regains the tag depends on.
+const tagDepartureQueueLimit = 1 << 14
+
+// queueTagDepartureEvents accepts nil.
+func (r *room) queueTagDepartureEvents(departures *app.TagDepartures) {
+	for departures != nil && !departures.IsEmpty() {
+		if event := r.queueEvent(nil, departures.TakeEvent()); r.activity.queue.Len() >= tagDepartureQueueLimit {
+			event.RemainingDepartures = departures
+			return
+		}
 	}
 }
 
 // continueTagDepartures takes the events that have run.
 func (r *room) continueTagDepartures(events []*queuedEvent) {
 	for _, event := range events {
-		r.queueNextTagDeparture(event.RemainingDepartures)
+		r.queueTagDepartureEvents(event.RemainingDepartures)
 	}
 }
 

@@ -189,8 +189,8 @@ func (r tagRemovalRoom) RunTurn(event *app.Event, effects *app.Effects) error {
 	return nil
 }
 
-func TestTagRemovalQueuesOneEventPerSocketAndDeliversAllDepartures(t *testing.T) {
-	const socketCount, valueCount = 20, 1000
+func TestTagRemovalBoundsTheQueueAndDeliversAllDepartures(t *testing.T) {
+	const socketCount, valueCount = 400, 3200
 	c := newCluster(t)
 	owner := c.addHost(Config{})
 	departureCounts, maxQueueLength := map[protocol.SocketID]int{}, 0
@@ -202,6 +202,6 @@ func TestTagRemovalQueuesOneEventPerSocketAndDeliversAllDepartures(t *testing.T)
 	}}
 	c.addGateway().join(testRoom, owner).commit("demote")
 	c.RunFor(time.Second)
-	require.LessOrEqual(t, maxQueueLength, socketCount)
+	require.LessOrEqual(t, maxQueueLength, tagDepartureQueueLimit+socketCount)
 	require.Equal(t, slices.Repeat([]int{valueCount}, socketCount), slices.Collect(maps.Values(departureCounts)))
 }

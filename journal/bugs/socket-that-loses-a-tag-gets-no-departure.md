@@ -17,5 +17,7 @@ A model tester showed two more cases without any fault. No fix of them was tried
   With the value 1 ms after the request, that happened in 21 of 40 rooms. The same requests from the gateway would fix it.
 - If a socket's relay gets another tag, its next value replaces the one with the earlier tag. That tag's sockets get neither it nor the departure. Release 0.6.0 does the same.
 
+A socket that regains the tag before those turns run gets none of their departures, not even that of a peer that has closed meanwhile. One run under load showed that, and no test does.
+
 **Test.** `TestSocketThatLosesATagGetsTheDeparturesOfItsValues`. These are expected failures: `TestSocketThatLosesATagDuringAHandoffGetsItsDepartures`,
 `TestSocketThatLosesATagGetsTheDepartureOfAFirstValueThatOvertakesTheRemoval` and `TestValueThatGetsAnotherTagHasADepartureForItsEarlierRecipients`.
