@@ -6,8 +6,8 @@
 
 **Cause.** The host's loop created an event for each socket and each 64 values at once, which made 395,000 events.
 
-**Fix.** From a length of 16,384, the queue gets one event per socket and scope, and each queues its successor. No host was evicted then, and the slowest edit took 169 ms.
-The 25 million frames remain: 41% of them were delivered after 45 s. The room's alarms and other departures wait for the queued events.
+**Fix.** From a length of 16,384, the queue gets one event per socket and scope, and each queues its successor. No host was evicted then, and the slowest edit took 195 ms.
+The 25 million frames remain: about a third of them were delivered after 45 s. The room's alarms and other departures wait for the queued events.
 A first version had no such threshold. A later close's departure could then overtake the events, so a socket that regained the tag got neither. Above the threshold that remains possible.
 
 **Test.** `TestTagRemovalBoundsTheQueueAndDeliversAllDepartures`.
